@@ -79,6 +79,7 @@ struct ListedMovement : Movement {
   std::string transaction_id{};       // The first bank's, which the others pass on.
   std::string party_routing{};        // The number of the party's bank in a clearing system.
   std::optional<Money> gross{};       // What was sent, if charges have made the entry smaller.
+  std::optional<Money> whole{};       // Its entry's amount, if it is one transaction of several.
   // Words, or a code of the bank's own, suggest what `is_reversal` does not say.
   bool may_be_a_reversal = false;
   // One of its `invoices` is a document of another kind, such as a purchase order.

@@ -190,6 +190,7 @@ Result<std::vector<ListedMovement>> split(const ListedMovement& whole,
     ListedMovement& part = parts.emplace_back(whole);
     part.money = *money;
     part.is_credit = *is_credit;
+    part.whole = whole.money;
     add_transaction(*details, part);
     std::erase(part.bank_refs, entrys_ref);
     if (!entrys_ref.empty()) {

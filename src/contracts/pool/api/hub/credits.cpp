@@ -96,9 +96,10 @@ Result<std::vector<wallet::Request>> Credits::paybacks_for(BankEntry& entry,
     return other ? fail(*other) : Result<>();
   };
   const Amount amount = amount_of(credit.money).value();
+  const Amount sent = amount_of(credit.gross.value_or(credit.money)).value_or(amount);
   for (const auto& [name, id] : payers) {
     PLEDGER_TRY(check_is_new(id, amount));
-    if (credit.gross) PLEDGER_TRY(check_is_new(id, amount_of(*credit.gross).value_or(amount)));
+    if (sent != amount) PLEDGER_TRY(check_is_new(id, sent));
   }
 
   Naming naming;
@@ -115,7 +116,7 @@ Result<std::vector<wallet::Request>> Credits::paybacks_for(BankEntry& entry,
     entry.borrower = name;
   }
   if (naming.loans.empty()) return fail("unknown_invoice", "It names no invoice of its payer's.");
-  const auto parts = split(naming, amount, *day);
+  const auto parts = split(naming, {amount, sent}, *day);
   PLEDGER_TRY(parts);
   for (const Part& part : *parts) PLEDGER_TRY(check_is_new(part.borrower, part.amount));
   return requests_for(hub_.context, entry.id, *parts, {}, coming_);
@@ -201,20 +202,29 @@ std::vector<Credits::Payback> Credits::under_way_for(const pool::Loan& loan) con
 }
 
 // A payout that comes back has the text that a payback would have, and its bank may not mark it.
-Result<> Credits::check_is_not_the_payout(const pool::Loan& loan, Amount owed,
+// The banks on its way may have taken their charges.
+Result<> Credits::check_is_not_the_payout(const pool::Loan& loan, Sums sums, Amount owed,
                                           pool::Date day) const {
-  const auto order = hub_.orders.find(loan.id);
-  PLEDGER_TRY(order);
-  if (!*order || (*order)->file.empty()) return {};
-  const OrderStage stage = (*order)->stage;
-  const bool is_in_doubt = stage == OrderStage::rejected || (*order)->setback != Setback::none;
-  if (!is_in_doubt && (owed == loan.amount || day - loan.value_date > kDaysApart)) return {};
-  return fail("returned", "It is just what was wired for " + loan.ref +
-                              ", so it may be that wire coming back.");
+  const bool is_like_it =
+      sums.sent == loan.amount ||
+      (NearAmounts(loan.amount).least <= sums.arrived && sums.arrived <= loan.amount);
+  if (!is_like_it) return {};
+  const auto found = hub_.orders.find(loan.id);
+  PLEDGER_TRY(found);
+  if (!*found) return {};
+  const Order& order = **found;
+  const bool is_in_doubt = order.stage == OrderStage::rejected || order.setback != Setback::none;
+  // A restore may have lost its file.
+  const bool may_have_gone = !order.file.empty() || order.may_have_been_wired();
+  const bool repays_it = owed == loan.amount || owed == sums.arrived || owed == sums.sent;
+  if (!is_in_doubt && (!may_have_gone || repays_it || day - loan.value_date > kDaysApart))
+    return {};
+  return fail("returned", "It is what was wired for " + loan.ref +
+                              ", or that less a charge, so it may be that wire coming back.");
 }
 
-Result<std::vector<Part>> Credits::split(const Naming& naming, Amount amount,
-                                         pool::Date day) const {
+Result<std::vector<Part>> Credits::split(const Naming& naming, Sums sums, pool::Date day) const {
+  const Amount amount = sums.arrived;
   const std::vector<Named>& named = naming.loans;
   const bool are_stated = std::ranges::all_of(named, is_stated);
   std::vector<Part> parts;
@@ -238,7 +248,7 @@ Result<std::vector<Part>> Credits::split(const Naming& naming, Amount amount,
       return fail("unknown_invoice",
                   "Its text also has " + *naming.stray + ", which may be another invoice.");
     }
-    if (amount == loan.amount) PLEDGER_TRY(check_is_not_the_payout(loan, most, day));
+    PLEDGER_TRY(check_is_not_the_payout(loan, sums, most, day));
     if (share > Amount() && most == Amount())
       return fail("settled", "It pays the invoice " + loan.ref + ", which owes nothing.");
     left -= share;

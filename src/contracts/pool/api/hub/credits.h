@@ -34,6 +34,10 @@ class Credits {
     std::vector<Named> loans;
     std::optional<std::string> stray{};  // As in NamesInText.
   };
+  struct Sums {
+    notes::Amount arrived;
+    notes::Amount sent;  // The same, unless the file states more.
+  };
   struct Payback {
     std::string ref;
     notes::Amount amount;
@@ -49,9 +53,9 @@ class Credits {
                                                const std::string& name) const;
   Result<Naming> loans_named(notes::MemberId borrower,
                              const iso20022::ListedMovement& credit) const;
-  Result<std::vector<Part>> split(const Naming& naming, notes::Amount amount, pool::Date day) const;
+  Result<std::vector<Part>> split(const Naming& naming, Sums sums, pool::Date day) const;
   std::vector<Payback> under_way_for(const pool::Loan& loan) const;
-  Result<> check_is_not_the_payout(const pool::Loan& loan, notes::Amount owed,
+  Result<> check_is_not_the_payout(const pool::Loan& loan, Sums sums, notes::Amount owed,
                                    pool::Date day) const;
 
   Hub& hub_;

@@ -17,13 +17,6 @@ class DoubtfulCredits : public ::testing::Test, public CreditDesk {
     return std::string(bank.get("loans/" + first)["outstanding"]) + " " +
            std::string(bank.get("loans/" + second)["outstanding"]);
   }
-  std::vector<std::string> reasons() {
-    std::vector<std::string> all;
-    for (const json& entry : entries()) {
-      if (entry["status"] == "waiting") all.insert(all.begin(), entry["reason"]["code"]);
-    }
-    return all;
-  }
   Response book(const char* amount, const char* ref, int after = 0, const char* clerk = "enterer") {
     const json part{{"member", "mill"}, {"amount", amount}, {"details", {{"invoice", ref}}}};
     Response reply =
@@ -271,6 +264,9 @@ TEST_F(DoubtfulCredits, ARestoredCreditKnowsThePartAfterAGap) {
   const json entry = entries()[0];
   EXPECT_EQ(entry["unbooked"], "100.00");
   EXPECT_EQ(book("100", "INV-7", 1).json()["paybacks"][1]["ref"], std::string(entry["id"]) + "-1");
+  decide("approve", entries()[0]["paybacks"][1]);
+  EXPECT_EQ(owed(), "0.00 0.00");
+  EXPECT_EQ(entries()[0]["status"], "booked");
 }
 
 TEST_F(DoubtfulCredits, ASecondBookingIsNoRepeatOfTheFirst) {

@@ -39,6 +39,19 @@ class EntryIds : public ::testing::Test, public CreditDesk {
     for (const json& entry : entries()) all.insert(entry["id"].get<std::string>());
     return all;
   }
+  // As after an upgrade from release 0.7.
+  void lose_traces() {
+    BankWallet::Image image = bank.image();
+    wallet::WriteBatch erasures;
+    for (const char* table : {"hub_traces.1", "hub_sightings.1", "hub_entries_traced.1"}) {
+      const auto keys = image.storage->keys(table, {}, 1000).value();
+      ASSERT_FALSE(keys.empty());
+      for (const Bytes& key : keys) erasures.tables[table][key] = std::nullopt;
+    }
+    ASSERT_TRUE(image.storage->apply_and_sync(erasures));
+    bank.start_on(image);
+    alder.wait_until_ready();
+  }
 
   const std::string loan = lend_earlier("INV-7");
 };
@@ -56,16 +69,7 @@ TEST_F(EntryIds, AStoreWithoutTracesBooksNothingAgain) {
   for (const std::string& file : files()) read(file);
   const std::set<std::string> before = ids();
   const json owed = bank.get("loans/" + loan)["outstanding"];
-  BankWallet::Image image = bank.image();
-  wallet::WriteBatch erasures;
-  for (const char* table : {"hub_traces.1", "hub_sightings.1", "hub_entries_traced.1"}) {
-    const auto keys = image.storage->keys(table, {}, 1000).value();
-    ASSERT_FALSE(keys.empty());
-    for (const Bytes& key : keys) erasures.tables[table][key] = std::nullopt;
-  }
-  ASSERT_TRUE(image.storage->apply_and_sync(erasures));
-  bank.start_on(image);
-  alder.wait_until_ready();
+  lose_traces();
 
   EXPECT_EQ(read(notification(TestEntry{"2", "N9", "INV-7", "2027-01-14"}))["waiting"], 1);
   for (const std::string& file : files()) {
@@ -74,6 +78,14 @@ TEST_F(EntryIds, AStoreWithoutTracesBooksNothingAgain) {
   }
   EXPECT_EQ(ids().size(), before.size() + 1);
   EXPECT_EQ(bank.get("loans/" + loan)["outstanding"], owed);
+}
+
+TEST_F(EntryIds, AStatementThatIsReadAgainAfterTheUpgradeLetsTheNextInstalmentBeBooked) {
+  const std::string last = statement(TestEntry{"10", "B1", "INV-7", "2027-01-08"});
+  read(last);
+  lose_traces();
+  EXPECT_EQ(read(last)["repeated"], 1);
+  EXPECT_EQ(read(statement(TestEntry{"10", "B2", "INV-7"}, "S2"))["booked"], 1);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ using iso20022::Movement;
 // With thousands of paybacks pending, the planner takes a long turn between any two slices.
 constexpr size_t kRowsInASlice = 2 * Slicer::kRows;
 constexpr size_t kPaybacksInASlice = 16 * Slicer::kRows;
+constexpr size_t kListedInASlice = 16 * Slicer::kRows;  // That reads no row.
 
 // What keeps any movement from being matched.
 std::optional<Error> fault_of(const Movement& movement, std::span<const Account> own) {
@@ -48,9 +49,19 @@ Result<bool> Matching::advance() {
   if (phase_ == Phase::entering) return enter_some();
   if (phase_ == Phase::tracing) {
     if (Result<bool> has_more = traces_.catch_up(); !has_more || *has_more) return has_more;
-    phase_ = Phase::taking;
+    phase_ = Phase::listing;
   }
+  if (phase_ == Phase::listing) list_some();
+  if (phase_ == Phase::listing) return true;
   return (phase_ == Phase::taking ? take_some() : judge_some()).map([] { return true; });
+}
+
+void Matching::list_some() {
+  const size_t end = std::min(next_ + kListedInASlice, file_.movements.size());
+  for (; next_ < end; ++next_) recognition_.note_listed(file_.movements[next_]);
+  if (next_ < file_.movements.size()) return;
+  phase_ = Phase::taking;
+  next_ = 0;
 }
 
 Result<> Matching::take_some() {

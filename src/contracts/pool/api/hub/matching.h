@@ -43,7 +43,7 @@ class Matching {
  private:
   // Paybacks are entered only once all is matched, since planning their transactions would take
   // most of the loop from then on. Each credit is saved with its own.
-  enum class Phase : uint8_t { tracing, taking, judging, entering };
+  enum class Phase : uint8_t { tracing, listing, taking, judging, entering };
 
   struct Credit {
     BankEntry entry;
@@ -56,6 +56,7 @@ class Matching {
   };
 
   // Each does a slice of its phase.
+  void list_some();
   Result<> take_some();
   Result<> judge_some();
   Result<bool> enter_some();

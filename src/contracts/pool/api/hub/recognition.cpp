@@ -52,12 +52,26 @@ bool contradict(const Movement& one, const Movement& other) {
          differ_in_what_they_pay(one, other);
 }
 
+std::tuple<bool, std::string, std::string> list_of(const ListedMovement& movement) {
+  return {movement.is_in_a_notification, movement.statement, movement.page};
+}
+
 }  // namespace
 
 std::string id_of_its_sum(const Movement& part) {
   if (!part.sum) return "";
   const iso20022::Sum& sum = *part.sum;
   return entry_id(entry_id(part.account, sum.is_credit, sum.is_reversal, sum.money), sum.bank_ref);
+}
+
+// A statement's id does not tell what it lists. Some banks give all their statements one id, and
+// any may issue one again with a correction.
+void Recognition::note_listed(const ListedMovement& movement) {
+  Traces::ListId& list = lists_[list_of(movement)];
+  const auto hash = crypto::hash<std::array<uint8_t, 32>>(
+      "pledger.hub.list", list, movement.is_in_a_notification, movement.page, movement.entry_ref,
+      movement.transaction_id, static_cast<const Movement&>(movement));
+  list = decode<uint64_t>(ByteView(hash).first(sizeof(uint64_t))).value();
 }
 
 Result<std::optional<Recognition::Finding>> Recognition::recognise(const ListedMovement& movement) {
@@ -77,14 +91,7 @@ Result<std::optional<Recognition::Finding>> Recognition::recognise(const ListedM
   for (const std::string& id : identity.ids) {
     if (id != own) hub_.context.wallet.store().put(kAliasesTable, encode(id), encode(own));
   }
-  // Some banks give all their statements one id.
-  const auto list = crypto::hash<std::array<uint8_t, 32>>(
-      "pledger.hub.list", movement.is_in_a_notification, movement.statement, identity.particulars);
-  finding.list =
-      lists_
-          .try_emplace({movement.is_in_a_notification, movement.statement, movement.page},
-                       decode<uint64_t>(ByteView(list).first(sizeof(uint64_t))).value())
-          .first->second;
+  finding.list = lists_.at(list_of(movement));
   if (movement.is_booked) PLEDGER_TRY(note_sighting(finding, identity, movement));
   return finding;
 }

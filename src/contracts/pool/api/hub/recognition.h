@@ -22,6 +22,8 @@ class Recognition {
 
   Recognition(Hub& hub, Traces& traces) : hub_(hub), traces_(traces) {}
 
+  // For each of them, before any is recognised.
+  void note_listed(const iso20022::ListedMovement& movement);
   // Nothing if it is the sum of movements that the wallet has one by one.
   Result<std::optional<Finding>> recognise(const iso20022::ListedMovement& movement);
   // For an entry that is not saved yet. It must last while movements are recognised.

@@ -26,6 +26,14 @@ struct CreditDesk : HubDesk {
   }
   // The newest first.
   json entries() { return bank.get("bank-entries?limit=1000").at("entries"); }
+  // Of those that wait, the oldest first.
+  std::vector<std::string> reasons() {
+    std::vector<std::string> all;
+    for (const json& entry : entries()) {
+      if (entry["status"] == "waiting") all.insert(all.begin(), entry["reason"]["code"]);
+    }
+    return all;
+  }
 };
 
 }  // namespace pledger::service

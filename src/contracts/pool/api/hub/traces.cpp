@@ -21,7 +21,18 @@ constexpr std::string_view kTracedTable = "hub_entries_traced.1";
 // A trace's kind is that of the file in which its entry has not been seen, or one of these.
 constexpr uint8_t kForAnyFile = 2;
 constexpr uint8_t kForClerks = 3;
+constexpr uint8_t kForReversals = 4;
 constexpr Traces::ListId kNoList = 0;
+
+// A credit is in its party's group, and in the group of all.
+constexpr const char* kNoParty = "";
+constexpr const char* kAnyParty = "*";
+
+// A file may give only the end of an account's number, or none of it.
+std::string group_of(const std::string& account) {
+  constexpr size_t kLastBytes = 6;
+  return account.size() < kLastBytes ? kNoParty : account.substr(account.size() - kLastBytes);
+}
 
 uint64_t name_of(const auto&... values) {
   const auto hash = crypto::hash<std::array<uint8_t, 32>>("pledger.hub.trace", values...);
@@ -51,12 +62,23 @@ std::string all_text_of(const iso20022::Movement& movement) {
   return iso20022::plain_id(text);
 }
 
-std::vector<Amount> sums_of(const ListedMovement& movement) {
-  std::vector<Amount> sums;
-  for (const auto& money : {std::optional(movement.money), movement.gross}) {
-    if (const auto amount = money ? amount_of(*money) : std::nullopt) sums.push_back(*amount);
-  }
+std::vector<Amount> own_sums_of(const ListedMovement& movement) {
+  std::vector<Amount> sums{amount_of(movement.money).value_or(Amount())};
+  if (const auto gross = movement.gross ? amount_of(*movement.gross) : std::nullopt)
+    sums.push_back(*gross);
   return sums;
+}
+
+std::vector<Amount> sums_of(const ListedMovement& movement) {
+  std::vector<Amount> sums = own_sums_of(movement);
+  if (const auto whole = movement.whole ? amount_of(*movement.whole) : std::nullopt)
+    sums.push_back(*whole);
+  return sums;
+}
+
+bool are_any_alike(std::span<const Amount> sums, std::span<const Amount> others) {
+  const auto are_alike = [](Amount sum, Amount other) { return NearAmounts(sum).has(other); };
+  return std::ranges::find_first_of(sums, others, are_alike) != sums.end();
 }
 
 }  // namespace
@@ -110,7 +132,12 @@ void Traces::note_sighting(const std::string& entry, const ListedMovement& movem
 }
 
 void Traces::note_debit(const std::string& entry, const ListedMovement& debit) {
-  leave(trace_of(entry, debit), debit, kNoList, {});
+  const Trace trace = trace_of(entry, debit);
+  leave(trace, debit, kNoList, {});
+  if (debit.sum) put(name_of(kForAnyFile, debit.sum->bank_ref), trace.day.days, kNoList, trace);
+  if (trace.role != Trace::Role::reversal) return;
+  for (const Amount sum : trace.sums)
+    put(name_of(kForReversals, sum), trace.day.days, kNoList, trace);
 }
 
 void Traces::note_paybacks(const std::string& entry, std::span<const wallet::Request> paybacks) {
@@ -119,8 +146,8 @@ void Traces::note_paybacks(const std::string& entry, std::span<const wallet::Req
   for (const wallet::Request& one : paybacks) {
     const pool::Date day = day_of(hub_.context, one);
     for (const Amount sum : std::set{whole, whole_sum_of(pool::from_wallet(one))}) {
-      put(name_of(kForClerks, period_of(day)), sum.cents, kNoList,
-          {entry, Trace::Role::credit, day, sum, std::to_string(one.to.value())});
+      put(name_of(kForClerks, std::to_string(one.to.value()), period_of(day)), sum.cents, kNoList,
+          {entry, Trace::Role::credit, day, {sum}});
     }
   }
 }
@@ -140,7 +167,7 @@ Traces::Trace Traces::trace_of(const std::string& entry, const ListedMovement& m
           : reverses         ? Trace::Role::reversal
                              : Trace::Role::debit,
           pool::parse_date(movement.date).value_or(today),
-          amount_of(movement.money).value_or(Amount()),
+          sums_of(movement),
           reverses && !movement.is_credit ? "" : movement.party_account,
           movement.ids.uetr,
           iso20022::plain_id(movement.ids.end_to_end)};
@@ -149,12 +176,17 @@ Traces::Trace Traces::trace_of(const std::string& entry, const ListedMovement& m
 void Traces::leave(const Trace& trace, const ListedMovement& movement, ListId list,
                    const Sightings& sightings) {
   for (const uint64_t name : ids_of(movement)) put(name, trace.day.days, list, trace);
+  std::vector<std::string> groups;
+  if (movement.is_credit || !trace.party.empty()) groups.push_back(group_of(trace.party));
+  if (movement.is_credit) groups.emplace_back(kAnyParty);
   for (const uint8_t kind : {0, 1}) {
     if (sightings.at(kind)) continue;
     if (!movement.ids.end_to_end.empty())
       put(name_of(kind, movement.ids.end_to_end), trace.day.days, list, trace);
-    for (const Amount sum : sums_of(movement))
-      put(name_of(kind, period_of(trace.day)), sum.cents, list, trace);
+    for (const std::string& group : groups) {
+      for (const Amount sum : own_sums_of(movement))
+        put(name_of(kind, group, period_of(trace.day)), sum.cents, list, trace);
+    }
   }
 }
 
@@ -163,39 +195,84 @@ void Traces::put(uint64_t name, uint64_t place, ListId list, const Trace& trace)
              encode(trace));
 }
 
-void Traces::add_ranges_of_sum(uint8_t kind, const Trace& own, std::vector<Range>& ranges) {
-  const NearAmounts near(own.amount);
-  for (const int period :
-       std::set{period_of(own.day + -kDaysApart), period_of(own.day + kDaysApart)}) {
-    ranges.push_back({name_of(kind, period), static_cast<uint64_t>(near.least.cents),
+void Traces::add_ranges_near(Amount sum, pool::Date day, uint8_t kind, const std::string& group,
+                             std::vector<Range>& ranges) {
+  const NearAmounts near(sum);
+  for (const int period : std::set{period_of(day + -kDaysApart), period_of(day + kDaysApart)}) {
+    ranges.push_back({name_of(kind, group, period), static_cast<uint64_t>(near.least.cents),
                       static_cast<uint64_t>(near.most.cents)});
   }
 }
 
-Result<Traces::Fit> Traces::compare(const Trace& own, const Trace& other, bool share_an_id) const {
-  const bool share_a_uetr = !own.uetr.empty() && own.uetr == other.uetr;
-  if (other.entry == own.entry) return Fit::is_another;
-  if (share_a_uetr) return Fit::may_be_it;
-  if (std::abs(own.day - other.day) > kDaysApart) return Fit::is_another;
-  const bool is_near = NearAmounts(own.amount).has(other.amount);
-  if (other.role == Trace::Role::debit) {
-    const bool goes_to_its_payer = !own.party.empty() && own.party == other.party;
-    return is_near && (share_an_id || goes_to_its_payer) ? Fit::may_be_it : Fit::is_another;
+// The surest links come first.
+std::vector<Traces::Range> Traces::ranges_for(const ListedMovement& credit, const Trace& own) {
+  const uint8_t kind = credit.is_in_a_notification ? 1 : 0;
+  const uint64_t first_day = (own.day + -kDaysApart).days;
+  std::vector<Range> ranges;
+  const auto add_id = [&](uint64_t name, Link link) {
+    const bool is_a_uetr = name == name_of(kForAnyFile, own.uetr);
+    ranges.push_back({name, is_a_uetr ? 0 : first_day, INT32_MAX, link});
+  };
+  for (const uint64_t name : ids_of(credit)) add_id(name, Link::id);
+  if (!credit.ids.end_to_end.empty())
+    add_id(name_of(kind, credit.ids.end_to_end), Link::end_to_end);
+  if (credit.sum) add_id(name_of(kForAnyFile, credit.sum->bank_ref), Link::id_of_its_entry);
+  const std::string group = group_of(own.party);
+  for (const Amount sum : own.sums) {
+    ranges.push_back(
+        {name_of(kForReversals, sum), first_day, (own.day + kDaysApart).days, Link::reversed_sum});
+    add_ranges_near(sum, own.day, kind, kNoParty, ranges);
+    add_ranges_near(sum, own.day, kind, group == kNoParty ? kAnyParty : group, ranges);
   }
-  if (other.role == Trace::Role::reversal && !share_an_id && other.amount != own.amount)
-    return Fit::is_another;
-  if (!iso20022::may_be_one_account(own.party, other.party)) return Fit::is_another;
+  return ranges;
+}
+
+Result<Traces::Fit> Traces::fit_of(const Credit& asked, const Trace& own, const Trace& other,
+                                   Link link, IsListedToo is_listed_too) const {
+  if (other.role != Trace::Role::credit) return fit_of_debit(own, other, link);
+  if (link == Link::id_of_its_entry) return Fit::is_another;  // Recognition compares those.
+  if (link == Link::id)
+    return is_listed_too(other.entry) ? Fit::is_another : fit_of_credit(own, other, true);
+  const Result<Sightings> seen = sightings_of(other.entry);
+  PLEDGER_TRY(seen);
+  if (seen->at(asked.movement.is_in_a_notification ? 1 : 0)) return Fit::is_spent;
+  Result<Fit> fit = fit_of_credit(own, other, link == Link::end_to_end);
+  if (fit != Fit::may_be_it || link == Link::end_to_end) return fit;
+  return pays_other_loans(asked, other.entry).map([](bool does) {
+    return does ? Fit::is_another : Fit::may_be_it;
+  });
+}
+
+Result<Traces::Fit> Traces::fit_of_debit(const Trace& own, const Trace& debit, Link link) const {
+  if (link == Link::reversed_sum) {
+    return hub_.entries.find(debit.entry).map([](const std::optional<BankEntry>& entry) {
+      const bool is_dealt_with = entry && entry->stage == EntryStage::dismissed;
+      return is_dealt_with ? Fit::is_spent : Fit::may_be_it;
+    });
+  }
+  const bool share_a_uetr = !own.uetr.empty() && own.uetr == debit.uetr;
+  const bool may_take_it =
+      link == Link::like_sum
+          ? own.party == debit.party && std::abs(own.day - debit.day) <= kDaysApart
+          : share_a_uetr || debit.role == Trace::Role::reversal ||
+                are_any_alike(own.sums, debit.sums);
+  return may_take_it ? Fit::may_be_it : Fit::is_another;
+}
+
+Result<Traces::Fit> Traces::fit_of_credit(const Trace& own, const Trace& other,
+                                          bool share_an_id) const {
+  if (other.entry == own.entry) return Fit::is_another;
+  if (!own.uetr.empty() && !other.uetr.empty())
+    return own.uetr == other.uetr ? Fit::may_be_it : Fit::is_another;
   // An older network cuts the payer's own id short.
-  const bool differ_in_ids = (!own.uetr.empty() && !other.uetr.empty()) ||
-                             (!share_an_id && !own.end_to_end.starts_with(other.end_to_end) &&
-                              !other.end_to_end.starts_with(own.end_to_end));
-  if (other.role == Trace::Role::credit && differ_in_ids) return Fit::is_another;
-  return hub_.entries.find(other.entry).map([&](const std::optional<BankEntry>& entry) {
-    // A clerk has dealt with such a reversal, and the parts of such a sum stand for it.
-    const bool is_over = entry && (other.role == Trace::Role::reversal
-                                       ? entry->stage == EntryStage::dismissed && !share_an_id
-                                       : entry->stage == EntryStage::matched);
-    return is_over ? Fit::is_another : Fit::may_be_it;
+  const bool differ_in_ids = !share_an_id && !own.end_to_end.starts_with(other.end_to_end) &&
+                             !other.end_to_end.starts_with(own.end_to_end);
+  if (differ_in_ids || std::abs(own.day - other.day) > kDaysApart ||
+      !iso20022::may_be_one_account(own.party, other.party))
+    return Fit::is_another;
+  return hub_.entries.find(other.entry).map([](const std::optional<BankEntry>& entry) {
+    const bool has_parts = entry && entry->stage == EntryStage::matched;  // They stand for it.
+    return has_parts ? Fit::is_another : Fit::may_be_it;
   });
 }
 
@@ -214,9 +291,8 @@ Result<bool> Traces::pays_other_loans(const Credit& credit, const std::string& e
   });
 }
 
-// With too many to look at, it gives the last that it has read.
-Result<std::optional<Traces::Trace>> Traces::seek(wallet::Store& store, const Range& range,
-                                                  ListId passed_over, Judge judge) {
+Result<Traces::Search> Traces::seek(wallet::Store& store, const Range& range, ListId passed_over,
+                                    Judge judge) {
   constexpr size_t kRowsAtOnce = 16;
   constexpr size_t kMostJudged = 1'000;
   constexpr size_t kBytesToList = 3 * sizeof(uint64_t);
@@ -237,50 +313,29 @@ Result<std::optional<Traces::Trace>> Traces::seek(wallet::Store& store, const Ra
       const Result<Fit> fit = trace.and_then(judge);
       PLEDGER_TRY(fit);
       if (*fit == Fit::is_spent) store.erase(kTracesTable, row.key);
-      if (*fit == Fit::may_be_it || (*fit == Fit::is_another && ++judged == kMostJudged))
-        return std::move(*trace);
+      if (*fit == Fit::may_be_it) return Search{std::move(*trace)};
+      if (*fit == Fit::is_another && ++judged == kMostJudged) return Search{.has_given_up = true};
     }
-    if (rows->size() < kRowsAtOnce) return std::nullopt;
+    if (rows->size() < kRowsAtOnce) return Search();
   }
 }
 
 Result<Verdict> Traces::doubt_about(const Credit& asked, IsListedToo is_listed_too) {
-  const ListedMovement& credit = asked.movement;
-  const uint8_t kind = credit.is_in_a_notification ? 1 : 0;
-  const Trace own = trace_of(asked.entry, credit);
-  std::vector<Range> ranges;
-  const auto add_id = [&](uint64_t name) {
-    const int days = name == name_of(kForAnyFile, own.uetr) ? INT16_MAX : kDaysApart;
-    ranges.push_back({name, (own.day + -days).days, (own.day + days).days});
-  };
-  std::ranges::for_each(ids_of(credit), add_id);
-  const size_t for_any_file = ranges.size();
-  if (!credit.ids.end_to_end.empty()) add_id(name_of(kind, credit.ids.end_to_end));
-  const size_t by_id = ranges.size();
-  std::vector<Amount> sums = sums_of(credit);
-  if (const auto sum = credit.sum ? amount_of(credit.sum->money) : std::nullopt)
-    sums.push_back(*sum);
-  for (const Amount sum : sums) add_ranges_of_sum(kind, {.day = own.day, .amount = sum}, ranges);
-
-  for (size_t at = 0; at < ranges.size(); ++at) {
-    const auto found = seek(store_, ranges[at], asked.list, [&](const Trace& other) -> Result<Fit> {
-      if (other.role != Trace::Role::credit) return compare(own, other, at < by_id);
-      if (at < for_any_file)
-        return is_listed_too(other.entry) ? Fit::is_another : compare(own, other, true);
-      const Result<Sightings> seen = sightings_of(other.entry);
-      PLEDGER_TRY(seen);
-      if (seen->at(kind)) return Fit::is_spent;
-      Result<Fit> fit = compare(own, other, at < by_id);
-      if (fit != Fit::may_be_it || at < by_id) return fit;
-      return pays_other_loans(asked, other.entry).map([](bool does) {
-        return does ? Fit::is_another : Fit::may_be_it;
-      });
+  const Trace own = trace_of(asked.entry, asked.movement);
+  for (const Range& range : ranges_for(asked.movement, own)) {
+    const Result<Search> search = seek(store_, range, asked.list, [&](const Trace& other) {
+      return fit_of(asked, own, other, range.link, is_listed_too);
     });
-    PLEDGER_TRY(found);
-    if (!*found) continue;
-    const Trace& other = **found;
-    const std::string name =
-        fmt::format("{} of {}, for {}", other.entry, to_string(other.day), to_string(other.amount));
+    PLEDGER_TRY(search);
+    if (search->has_given_up) {
+      return Error{"maybe_a_repeat",
+                   "It shares a reference, or its payer and a like sum, with too many entries for "
+                   "the wallet to compare."};
+    }
+    if (!search->found) continue;
+    const Trace& other = *search->found;
+    const std::string name = fmt::format("{} of {}, for {}", other.entry, to_string(other.day),
+                                         to_string(other.sums.at(0)));
     if (other.role != Trace::Role::credit)
       return Error{"reversal", "The debit " + name + ", may take it back."};
     return Error{"maybe_a_repeat", "It may be the same wire as the entry " + name + "."};
@@ -290,27 +345,30 @@ Result<Verdict> Traces::doubt_about(const Credit& asked, IsListedToo is_listed_t
 
 Result<> Traces::check_is_not_booked(const Context& context, const wallet::Request& typed) {
   if (!is_a_wire_back(typed)) return {};
-  const Trace own{.day = day_of(context, typed),
-                  .amount = whole_sum_of(pool::from_wallet(typed)),
-                  .party = std::to_string(*typed.to)};
+  const pool::Date day = day_of(context, typed);
   std::vector<Range> ranges;
-  add_ranges_of_sum(kForClerks, own, ranges);
+  add_ranges_near(whole_sum_of(pool::from_wallet(typed)), day, kForClerks,
+                  std::to_string(*typed.to), ranges);
   for (const Range& range : ranges) {
-    const auto found =
+    const Result<Search> search =
         seek(context.wallet.store(), range, kNoList, [&](const Trace& other) -> Result<Fit> {
-          if (other.party != own.party || std::abs(own.day - other.day) > kDaysApart)
-            return Fit::is_another;
+          if (std::abs(day - other.day) > kDaysApart) return Fit::is_another;
           return paybacks_of(context, other.entry).map([](const Paybacks& paybacks) {
             return paybacks.standing > Amount() ? Fit::may_be_it : Fit::is_another;
           });
         });
-    PLEDGER_TRY(found);
-    if (!*found) continue;
-    return fail(
-        "lookalike",
-        fmt::format("this may be the wire of {} on {} that the statement's entry {} has "
-                    "booked: look at that entry, or state that this one is different",
-                    to_string((*found)->amount), to_string((*found)->day), (*found)->entry));
+    PLEDGER_TRY(search);
+    if (search->has_given_up) {
+      return fail("lookalike",
+                  "statements have booked too many like sums of this borrower's to compare: look "
+                  "at their entries, or state that this one is different");
+    }
+    if (!search->found) continue;
+    const Trace& other = *search->found;
+    return fail("lookalike",
+                fmt::format("this may be the wire of {} on {} that the statement's entry {} has "
+                            "booked: look at that entry, or state that this one is different",
+                            to_string(other.sums.at(0)), to_string(other.day), other.entry));
   }
   return {};
 }

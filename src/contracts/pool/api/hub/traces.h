@@ -7,6 +7,11 @@
 // statements, and one in all its notifications. So an equal amount alone casts a doubt only on a
 // credit from a kind of file in which the other has not been seen, and not if each plainly names
 // other loans.
+//
+// A bank may take a credit back long after, so a debit that shares an id counts at any later date.
+// An entry with several transactions may be taken back as one sum, and the other way round.
+//
+// The traces of amounts are kept apart by party, so that strangers' entries cost a credit nothing.
 #pragma once
 
 #include "contracts/pool/api/hub/paybacks.h"
@@ -37,7 +42,7 @@ using Sightings = std::array<std::optional<Sighting>, 2>;
 
 class Traces {
  public:
-  using ListId = uint64_t;  // Of one statement or notification, or of one page.
+  using ListId = uint64_t;  // Of all that one statement, notification or page lists.
   using IsListedToo = absl::FunctionRef<bool(const std::string& entry)>;
   struct Credit {
     const std::string& entry;
@@ -75,16 +80,23 @@ class Traces {
     std::string entry;
     Role role{};
     pool::Date day;
-    notes::Amount amount;
+    std::vector<notes::Amount> sums;  // Its amount, and then any gross amount and its entry's.
     std::string party{};
     std::string uetr{};
     std::string end_to_end{};
   };
+  // What a trace has in common with the credit that finds it. The second is the payer's own id.
+  enum class Link : uint8_t { id, end_to_end, id_of_its_entry, like_sum, reversed_sum };
   // Traces with one name are ordered by their days, or else by their amounts.
   struct Range {
     uint64_t name = 0;
     uint64_t first = 0;
     uint64_t last = 0;
+    Link link = Link::like_sum;
+  };
+  struct Search {
+    std::optional<Trace> found{};
+    bool has_given_up = false;  // There were too many to look at.
   };
   enum class Fit : uint8_t { may_be_it, is_another, is_spent };
   using Judge = absl::FunctionRef<Result<Fit>(const Trace&)>;
@@ -93,11 +105,16 @@ class Traces {
   void leave(const Trace& trace, const iso20022::ListedMovement& movement, ListId list,
              const Sightings& sightings);
   void put(uint64_t name, uint64_t place, ListId list, const Trace& trace);
-  static void add_ranges_of_sum(uint8_t kind, const Trace& own, std::vector<Range>& ranges);
-  Result<Fit> compare(const Trace& own, const Trace& other, bool share_an_id) const;
+  static void add_ranges_near(notes::Amount sum, pool::Date day, uint8_t kind,
+                              const std::string& group, std::vector<Range>& ranges);
+  static std::vector<Range> ranges_for(const iso20022::ListedMovement& credit, const Trace& own);
+  Result<Fit> fit_of(const Credit& asked, const Trace& own, const Trace& other, Link link,
+                     IsListedToo is_listed_too) const;
+  Result<Fit> fit_of_debit(const Trace& own, const Trace& debit, Link link) const;
+  Result<Fit> fit_of_credit(const Trace& own, const Trace& other, bool share_an_id) const;
   Result<bool> pays_other_loans(const Credit& credit, const std::string& entry) const;
-  static Result<std::optional<Trace>> seek(wallet::Store& store, const Range& range,
-                                           ListId passed_over, Judge judge);
+  static Result<Search> seek(wallet::Store& store, const Range& range, ListId passed_over,
+                             Judge judge);
 
   Hub& hub_;
   wallet::Store& store_;
