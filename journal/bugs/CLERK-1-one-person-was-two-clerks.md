@@ -20,6 +20,6 @@ A clerk's credential stays the hash of the first `sub`, so no stored clerk chang
 
 **Cost.** A person signs in once before her tools work, and so does an approver whom 0.7 knew. A program with a provider's token can no longer approve. A new token costs up to five more reads of the store.
 
-**What stays open.** A token that has no id in common with its owner's sign-in, shows no person and has no approver's group passes for a program's. Nothing in it tells the two apart. Two clerks that 0.7 made of one person stay two until she has used both a token and a sign-in under this release.
+**What stays open.** A token that has no id in common with its owner's sign-in, shows no person and has no approver's group passes for a program's. Nothing in it tells the two apart. `OpenBugOfTheSecondClerk.SheApprovesNothingThatHerTokenEnteredThoughItHasNoIdOfHers` shows her approving its draw, and is expected to fail. Two clerks that 0.7 made of one person stay two until she has used both a token and a sign-in under this release.
 
 **Tests.** `persons_test.cpp`, and the scripts `one_person_approves_her_own_request` and `access_token_locks_its_owner_out`.

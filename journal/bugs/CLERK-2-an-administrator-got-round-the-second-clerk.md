@@ -19,4 +19,4 @@
 
 **Cost.** A bank that has given its hub up goes on needing consents. A question about 1,000 orders has about 70 kB. A password can no longer approve beside a required second factor.
 
-**What stays open.** A restored wallet's `admin` changes clerks with no consent until an approver can sign in again. That is by design: the backup's approvers may have left, and a restore takes the operator or the seed, either of which can end approvals anyway.
+**What stays open.** A restored wallet's `admin` changes clerks with no consent until an approver can sign in again. That is by design: the backup's approvers may have left, and a restore takes the operator or the seed, either of which can end approvals anyway. `OpenBugOfTheSecondClerk.ARestoredWalletsAdminMakesNoApproverAlone` shows it, and is expected to fail.

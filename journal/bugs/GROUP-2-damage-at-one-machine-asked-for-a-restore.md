@@ -13,3 +13,8 @@ Refusing every store that is not lost would have left no remedy for a bad row, w
 **Cost.** A group no longer puts a healthy member back to its backup. A host on one machine still does, and sets the old store aside.
 
 **Test.** `test_damage_at_the_leader_alone_neither_asks_for_a_restore_nor_allows_one` in `host_group_holdings_test.py`.
+
+**What stays open.** Each has a test that is expected to fail.
+
+- A host on one machine restores a healthy member: `bug_GROUP_2_a_lone_host_does_not_put_a_healthy_member_back_to_its_backup`.
+- A machine counts as holding a damaged store until it uses it: `OpenBugOfGroups.AMachineDoesNotCountAsHoldingAnIdleStoreThatIsDamaged`, which waits ten minutes. A store in memory shows damage only to a read of that table, so a fix that checks idle stores must teach it to answer that check.

@@ -46,6 +46,6 @@ The limit pairs the smallest set with the lowest bound that was ever chosen, tho
 
 Asking archives to witness each change would let a small pilot grow further. It was not built, since every start after a power cut would then depend on them.
 
-A set that outgrew its limit under an earlier release keeps the risk, and `pledger status` says so. It can still replace and remove validators.
+A set that outgrew its limit under an earlier release keeps the risk, and `pledger status` says so. It can still replace and remove validators. `OpenBugOfGrowth.OldDisksOfThreeFoundersReverseNoCommitOfSeven` shows a second spend there, and is expected to fail. It runs today's validators, with the leader's check left out by the linker while they grow, and not release 0.6 itself.
 
 **Tests.** `OldDisksAcrossAChange.ThreeFoundersNeverBecomeAMinority` replaces the two that were expected to fail, whose seven voters can no longer arise. It failed without the leader's check. `bug_PEER_4_three_founders_may_grow_to_six_and_no_further` failed on 43f3483d.

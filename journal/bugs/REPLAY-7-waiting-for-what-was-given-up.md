@@ -13,7 +13,7 @@
 
 **What I decided against.** Keeping the amount whenever any cut is left would release twice, if another copy had seen to the first cut and a smaller one had followed.
 
-**Still open.** A release may be named after the release before it. If both were lost and a clerk's had overtaken the second, that one is worked out afresh, and the limit ends higher by the difference. If the clerk's had paid off the whole cut, the bank's later requests wait a day. This is from the code, and has no test.
+**Still open.** A release may be named after the release before it. If both were lost and a clerk's had overtaken the second, that one is worked out afresh, and the limit ends higher by the difference. `OpenBugOfCuts.TheSecondReleaseOfARunKeepsItsAmountThoughAClerksHadOvertakenIt` shows that, and is expected to fail. If the clerk's had paid off the whole cut, the bank's later requests wait a day. That is from the code, and has no test.
 
 **Cost.** While transfers are awaited, each new one looks through those of its sender.
 

@@ -20,6 +20,6 @@
 
 **Cause.** Only the old seed can prove the lock, and the new wallet does not have it.
 
-**Partly fixed.** The list of losses, the error and the runbook now say to lock at a wallet of the old seed, which the firm needs anyway, to consent to its new key again. The tester's script still fails, since it wants the new wallet to lock.
+**Partly fixed.** The list of losses, the error and the runbook now say to lock at a wallet of the old seed, which the firm needs anyway, to consent to its new key again. The tester's script still fails, since it wants the new wallet to lock. So does `OpenBugOfLocks.ANewKeysWalletLocksAgainWhenTheLockAndTheKeyAreLost`, which is marked as expected to fail.
 
 **What I decided against.** `member lock --seed-file` could send a seed that is not the wallet's own, for the wallet to prove with. But a firm that is leaving a host, and names its new seed by mistake, would then hand that seed to the host. The command would have to make the proof itself.

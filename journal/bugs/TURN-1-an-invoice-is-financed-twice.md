@@ -19,7 +19,7 @@
 
 **Cost.** The index's is in its own entry. A wallet that has another copy, or was restored beside one, sends a request no sooner than a confirmation and the seal that it names. That wait runs beside the proof, and was not timed. A lone wallet does not wait.
 
-**What stays.** Two lookalikes at two copies can both commit if neither had committed when the other's proof began. They have different request keys, so only a new key on the ledger could stop that. Requests that move no money, and the steps of a recovery's replay, are not withdrawn.
+**What stays.** Two lookalikes at two copies can both commit if neither had committed when the other's proof began. They have different request keys, so only a new key on the ledger could stop that. `OpenBugOfCopies.OfTwoLookalikesThatAreEnteredAtOnceOnlyOneCommits` shows it, and is expected to fail. The two must spend different notes, which there comes about because one copy is busy with another draw. In 48 races between idle copies, only one of the two ever committed. Requests that move no money, and the steps of a recovery's replay, are not withdrawn.
 
 **Tests.** `LikenessAtDoors.*` and `LikenessAtCopies.*` in `service/api/lookalike_doors_test.cpp`, and `LikeIndexTest.*`, which compares with brute force over 100,000 references in a store of release 0.7's form.
 
