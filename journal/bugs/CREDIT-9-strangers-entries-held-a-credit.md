@@ -10,6 +10,6 @@
 
 We did not just lift the limit, or stop counting strangers. Either would let a statement of 20,000 like sums take quadratic time.
 
-**Cost.** One more row for each credit, by which a credit with no payer finds it, and five searches for a sum in place of two.
+**Cost.** One more row for each credit, by which a credit with no payer finds it, and five searches for a sum in place of two. In one run of `bench/hub/statements.py` beside release 0.7, on 32 shared cores at a load of about 130, 20,000 credits took 8.7 s against 4.8 s. That is 1.8 times as long, where [the earlier runs](CREDIT-1-which-credits-wait.md#time) had about 1.6. The target is 10 s, and no quiet machine has timed it.
 
 **Tests.** `CreditTraces.StrangersEntriesOfALikeSumHoldNoCredit` and `ACreditWithTooManyToCompareSaysSoAndNamesNone` failed before. `APayersAccountMayBeShortenedOrLeftOut` guards the filing. No test has 1,000 other borrowers' paybacks beside a typed one.
