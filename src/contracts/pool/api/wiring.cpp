@@ -113,7 +113,7 @@ std::optional<Wiring> wiring_if_not_a_clerks(const Context& context, const Reque
                 "in a minute, and then ask an administrator."};
 }
 
-constexpr std::string_view kWrittenOff = "written off";
+constexpr std::string_view kRepaid = "repaid";
 
 // A loan that was set off as it was accepted is no sign that its money has gone out.
 std::optional<std::string_view> how_closed(const pool::Engine& engine, const pool::Place& id) {
@@ -124,13 +124,14 @@ std::optional<std::string_view> how_closed(const pool::Engine& engine, const poo
   if (!loan || !*loan || (*loan)->cancelled_ms) return std::nullopt;
   const pool::LoanStanding standing = final_standing(**loan);
   if (standing.outstanding > impairment_of(**loan, {}, standing).written_off) return std::nullopt;
-  if (standing.outstanding > notes::Amount{}) return kWrittenOff;
+  if (standing.outstanding > notes::Amount{}) return "written off";
+  if (standing.principal_waived > notes::Amount{}) return "closed with a waiver";
   const auto is_paybacks = [&](const pool::Instalment& one) {
     return !one.undone_ms && one.step != (*loan)->step;
   };
   if ((*loan)->filed_sums.empty() && std::ranges::none_of((*loan)->instalments, is_paybacks))
     return std::nullopt;
-  return "repaid";
+  return kRepaid;
 }
 
 }  // namespace
@@ -143,8 +144,9 @@ bool is_closed(const Context& context, const pool::Place& payment) {
   return how_closed(engine_of(context), payment).has_value();
 }
 
-bool is_written_off(const Context& context, const pool::Place& payment) {
-  return how_closed(engine_of(context), payment) == kWrittenOff;
+std::optional<std::string_view> how_given_up(const Context& context, const pool::Place& payment) {
+  const auto how = how_closed(engine_of(context), payment);
+  return how == kRepaid ? std::nullopt : how;
 }
 
 Maker maker_of(const Context& context, const RequestState& acceptance) {

@@ -31,11 +31,11 @@ Wirer who_wires(const Context& context, const Call& call, std::string_view clerk
 bool is_called_off(const Context& context, const std::string& payment_id);
 // Whether that is for good.
 bool is_never_wired(const Context& context, const std::string& payment_id);
-// Whether its loan has been repaid or written off, so that nobody is told to wire it any more.
+// Whether its loan has been repaid, waived or written off, so that nobody is told to wire it.
 // That changes only for the loans in LoanBook::closings.
 bool is_closed(const Context& context, const pool::Place& payment);
-
-bool is_written_off(const Context& context, const pool::Place& payment);
+// Words such as "written off", if it is closed and the borrower has not paid for all of it.
+std::optional<std::string_view> how_given_up(const Context& context, const pool::Place& payment);
 
 // Which store made an acceptance. One that has been restored since cannot tell, and nor can the
 // party's only copy if it does not know the clerk: a clone may have made that one.

@@ -1,5 +1,7 @@
 #include "contracts/pool/api/hub/hub.h"
 
+#include <fmt/format.h>
+
 #include "contracts/list.h"
 #include "contracts/pool/api/hub/paybacks.h"
 #include "contracts/pool/api/plugin.h"
@@ -233,8 +235,11 @@ Result<std::optional<Error>> Hub::obstacle_to(const Order& order) const {
   PLEDGER_TRY(service::engine_of(context).lending().loans_of({true, (*payment)->line.borrower}));
   // A loan that is repaid or set off proves nothing: the borrower may have paid for money that it
   // never got.
-  if (!order.goes_if_written_off && service::is_written_off(context, order.payment))
-    return Error{"closed", "Its loan has been written off, so it goes only if it is sent again."};
+  const auto how = service::how_given_up(context, order.payment);
+  if (how && !order.goes_if_given_up) {
+    return Error{"closed",
+                 fmt::format("Its loan has been {}, so it goes only if it is sent again.", *how)};
+  }
   if (accounts.payee_of(order.borrower) == nullptr)
     return Error{"no_account", "Its borrower has no account that two clerks have agreed on."};
   return std::nullopt;

@@ -89,7 +89,7 @@ void apply(Hub& hub, Order& order, const Ruling& ruling, const std::string& admi
     order.may_reuse_ids |= order.setback == Setback::none || order.tenure != hub.state().tenures;
     if (std::exchange(order.setback, Setback::none) != Setback::none) ++order.attempt;
     hub.orders.index_uetrs(order);
-    order.goes_if_written_off = service::is_written_off(hub.context, order.payment);
+    order.goes_if_given_up = service::how_given_up(hub.context, order.payment).has_value();
     order.has_pending_debit = false;
     order.bank_status.clear();
     order.debit.clear();

@@ -50,7 +50,7 @@ struct Order {
   // An administrator has sent it again under ids that the bank may have had before: the same ones,
   // or those of an attempt that a restore has lost.
   bool may_reuse_ids = false;
-  bool goes_if_written_off = false;  // The administrator who sent it knew of the write-off.
+  bool goes_if_given_up = false;  // The administrator who sent it knew of the write-off or waiver.
   // Another store accepted it, and would wire it. This one has the order only so that two people
   // can say that nothing was wired, before the acceptance is cancelled here.
   bool is_anothers = false;
