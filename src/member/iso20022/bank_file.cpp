@@ -41,7 +41,9 @@ Status status_in(const Element& element, Status::Scope scope, std::string_view c
   if (!id_at(element, {"OrgnlMsgNmId"}).empty() &&
       !absl::StrContains(absl::AsciiStrToLower(original), "pain.001"))
     reasons.push_back(std::string(kAnswerTo) + original);
-  for (const char* path : {"StsRsnInf/Rsn/Cd", "StsRsnInf/Rsn/Prtry", "StsRsnInf/StsRsn/Cd"})
+  // Version 2 has StsRsn for Rsn, and AddtlStsRsnInf for AddtlInf.
+  for (const char* path :
+       {"StsRsnInf/Rsn/Cd", "StsRsnInf/Rsn/Prtry", "StsRsnInf/StsRsn/Cd", "StsRsnInf/StsRsn/Prtry"})
     std::ranges::move(element.texts_at(path), std::back_inserter(reasons));
   if (reasons.size() > kMostReasons) {
     reasons.resize(kMostReasons);
@@ -51,8 +53,10 @@ Status status_in(const Element& element, Status::Scope scope, std::string_view c
     std::string kept = cut_to(kMaxReasonBytes / kMostReasons, reason);
     if (std::ranges::count(status.reasons, kept) == 0) status.reasons.push_back(std::move(kept));
   }
-  const std::string note =
-      cut_to(kMaxReasonBytes, absl::StrJoin(element.texts_at("StsRsnInf/AddtlInf"), " "));
+  std::vector<std::string> lines;
+  for (const char* path : {"StsRsnInf/AddtlInf", "StsRsnInf/AddtlStsRsnInf"})
+    std::ranges::move(element.texts_at(path), std::back_inserter(lines));
+  const std::string note = cut_to(kMaxReasonBytes, absl::StrJoin(lines, " "));
   if (!note.empty() && note != status.note) status.note += (status.note.empty() ? "" : " ") + note;
   return status;
 }
