@@ -15,14 +15,31 @@ using iso20022::Movement;
 
 constexpr std::string_view kHeardTable = "hub_words_heard.1";  // By a hash of what was said.
 
+// Why a batch's debit may lack a transfer, with the strongest grounds first.
+enum class Absence : uint8_t { rejected, ruled_out, refused, maybe_a_duplicate, none };
+
+Absence absence_of(const Order& order, const Movement& debit) {
+  using enum Absence;
+  if (order.setback == Setback::rejected || attempt_of(order, debit.ids) == Attempt::earlier)
+    return rejected;
+  if (order.setback == Setback::returned) return none;  // It went out first.
+  if (!order.may_have_been_wired()) return ruled_out;
+  if (order.was_refused) return refused;
+  return order.bank_status == "RJCT" ? maybe_a_duplicate : none;
+}
+
 // A bank debits a batch without the transfers that it has rejected, which may have gone again.
+// Those keep their stages, so one that is in doubt still waits for a person.
 void drop_rejected(std::vector<Order>& batch, const Movement& debit) {
-  const auto is_rejected = [&](const Order& order) {
-    return order.setback == Setback::rejected || attempt_of(order, debit.ids) == Attempt::earlier;
-  };
-  notes::Amount rest;
-  for (const Order& order : batch) rest += is_rejected(order) ? notes::Amount() : order.amount;
-  if (rest > notes::Amount() && rest == amount_of(debit.money)) std::erase_if(batch, is_rejected);
+  using enum Absence;
+  for (const Absence weakest : {rejected, ruled_out, refused, maybe_a_duplicate}) {
+    const auto is_absent = [&](const Order& order) { return absence_of(order, debit) <= weakest; };
+    notes::Amount rest;
+    for (const Order& order : batch) rest += is_absent(order) ? notes::Amount() : order.amount;
+    if (rest == notes::Amount() || rest != amount_of(debit.money)) continue;
+    std::erase_if(batch, is_absent);
+    return;
+  }
 }
 
 // Why a booked debit does not confirm the orders that it names.
@@ -121,6 +138,9 @@ Result<> OrderNews::tell(std::span<Order> orders, const iso20022::SendersIds& id
   for (Order& order : orders) {
     word.attempt = attempt_of(order, ids);
     const OrderStage was = order.stage;
+    // A debit may be of a wire that was typed in by hand, and only a report comes through the hub.
+    if (!word.status.empty() && word.attempt == Attempt::present && !order.file.empty())
+      hub_.orders.note_as_delivered(order.file);
     heed(hub_.orders, order, word, hub_.state().tenures);
     if (was == OrderStage::sent && order.stage != was &&
         (order.stage == OrderStage::unknown || word.attempt != Attempt::present))

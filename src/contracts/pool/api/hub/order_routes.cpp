@@ -91,6 +91,7 @@ void apply(Hub& hub, Order& order, const Ruling& ruling, const std::string& admi
     hub.orders.index_uetrs(order);
     order.goes_if_given_up = service::how_given_up(hub.context, order.payment).has_value();
     order.has_pending_debit = false;
+    order.was_refused = false;
     order.bank_status.clear();
     order.debit.clear();
     order.file.clear();
@@ -158,6 +159,7 @@ std::optional<Error> attention_for(const Hub& hub, const Order& order) {
   if (!order.is_unheard_of()) return std::nullopt;
   const std::optional<WireFile> file = hub.files.find(order.file).value_or(std::nullopt);
   if (!file || file->stage != WireFile::Stage::withheld) return std::nullopt;
+  if (hub.orders.was_delivered(order.file).value_or(false)) return std::nullopt;
   return Error{"withheld",
                "Its file is given out no more. If the hub never had that, send it again."};
 }

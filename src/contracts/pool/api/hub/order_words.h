@@ -27,6 +27,7 @@ struct BanksWord {
   std::string sentence;
   std::string status{};  // A report's code.
   std::string entry{};   // A debit's id.
+  bool is_refusal = false;  // See Order::was_refused.
 };
 
 // Saves the order, unless the word adds nothing to what is known. `tenure` is the present one.

@@ -10,6 +10,7 @@ namespace {
 constexpr std::string_view kByPaymentTable = "hub_orders_by_payment.1";
 constexpr std::string_view kByUetrTable = "hub_orders_by_uetr.1";
 constexpr std::string_view kStraysTable = "hub_strays.1";  // By an order's id or a UETR.
+constexpr std::string_view kDeliveredTable = "hub_files_delivered.1";
 constexpr std::string_view kOrderPrefix = "PW";
 constexpr size_t kShortIdCharacters = 20;
 
@@ -86,6 +87,14 @@ Result<bool> Orders::was_a_stray(const Order& order) const {
     if (*row) return true;
   }
   return false;
+}
+
+void Orders::note_as_delivered(const std::string& file) {
+  store_.put(kDeliveredTable, encode(file), encode(true));
+}
+
+Result<bool> Orders::was_delivered(const std::string& file) const {
+  return store_.get(kDeliveredTable, encode(file)).map([](const auto& row) { return row.has_value(); });
 }
 
 void Orders::move(Order& order, OrderStage stage, std::string why) {

@@ -54,6 +54,8 @@ struct Order {
   // Another store accepted it, and would wire it. This one has the order only so that two people
   // can say that nothing was wired, before the acceptance is cancelled here.
   bool is_anothers = false;
+  // A report has spoken against this transfer alone, and not of a duplicate. It may not be plain.
+  bool was_refused = false;
 
   bool is_sent_again() const { return may_reuse_ids || attempt > 0; }
   // It is in a file, and nothing shows that the hub has had that.
@@ -101,6 +103,10 @@ class Orders {
   // have lost that order, which then comes back under the same ids.
   void note_stray(const iso20022::SendersIds& ids);
   Result<bool> was_a_stray(const Order& order) const;
+
+  // A bank has spoken of one of this file's orders, which shows that the hub has had the file.
+  void note_as_delivered(const std::string& file);
+  Result<bool> was_delivered(const std::string& file) const;
 
   void save(Order& order) { move(order, order.stage, order.why); }
   void move(Order& order, OrderStage stage, std::string why);

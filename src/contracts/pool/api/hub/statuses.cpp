@@ -33,8 +33,11 @@ BanksWord OrderNews::word_in(const Status& status) {
   if (status.is_about_a_duplicate() || (is_wide && have_a_duplicate_.contains(message)))
     return word(doubt, "speaks of a duplicate (" + why + "), so it may have gone before");
   if (status.is_plain_rejection()) return word(rejection, "rejected it (" + why + ")");
-  return word(doubt, fmt::format("has reported {} ({}), which does not prove that it is unpaid",
-                                 status.code.empty() ? "no status" : status.code, why));
+  BanksWord unclear =
+      word(doubt, fmt::format("has reported {} ({}), which does not prove that it is unpaid",
+                              status.code.empty() ? "no status" : status.code, why));
+  unclear.is_refusal = !is_wide;
+  return unclear;
 }
 
 Result<OrderNews::Effect> OrderNews::hear(const Status& status, const std::string& file_id) {
@@ -57,6 +60,7 @@ Result<OrderNews::Effect> OrderNews::hear(const Status& status, const std::strin
     if (is_of_transfer) return false;
     // An earlier report has taken it out of the batch, and this one is about the rest.
     const bool was_rejected = order.setback == Setback::rejected ||
+                              (order.was_refused && !order.may_have_been_wired()) ||
                               (order.attempt > 0 && attempt_of(order, ids) == Attempt::earlier);
     return has_own || (was_rejected && !iso20022::means_paid(status.code) &&
                        (is_progress || status.code == "PART"));
