@@ -50,6 +50,11 @@ bool may_another_have_wired(const Context& context, const wallet::RequestState& 
          (!context.restore.is_only_copy() && context.marks.has_another_announced());
 }
 
+bool has_a_stale_finding(const Context& context, const Order& order) {
+  return order.is_anothers && order.stage == OrderStage::rejected &&
+         context.marks.last_of_others() > order.others_mark_at_ruling;
+}
+
 std::string why_a_retry_is_in_doubt(const Order& earlier) {
   return "The order " + earlier.id + " was for the same invoice, and may have been wired.";
 }
@@ -278,8 +283,13 @@ Result<> Hub::check_may_cancel(const pool::Place& payment) {
   const auto found = service::engine_of(context).book().payments().find(payment);
   PLEDGER_TRY(found);
   if (!*found || !(*found)->is_received || (*found)->cancelled_ms) return {};
-  const auto order = current_order(**found);
+  auto order = current_order(**found);
   PLEDGER_TRY(order);
+  if (*order && has_a_stale_finding(context, **order)) {
+    orders.move(**order, OrderStage::unknown,
+                "It was found not to be wired, but another store of the wallet has made a mark "
+                "since, so its hub may have taken it.");
+  }
   if (!*order || !(*order)->may_have_been_wired()) return {};
   if ((*order)->is_anothers) {
     return fail("conflict",

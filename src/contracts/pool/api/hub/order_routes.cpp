@@ -98,6 +98,7 @@ void apply(Hub& hub, Order& order, const Ruling& ruling, const std::string& admi
     order.batch.clear();
     order.account.reset();
   }
+  order.others_mark_at_ruling = hub.context.marks.last_of_others();
   const bool is_over = ruling.stage == OrderStage::rejected && is_cancelled(hub, order);
   hub.orders.move(order, is_over ? OrderStage::cancelled : ruling.stage,
                   fmt::format("{} {}.", administrator, ruling.words));
@@ -130,7 +131,9 @@ Result<> resolve(Hub& hub, const Call::Ptr& call) {
     PLEDGER_TRY(hub.context.consents.require(call->clerk.name, "have the hub wire " + words));
   if (ruling->stage == OrderStage::rejected && std::ranges::any_of(due, &Order::is_anothers)) {
     PLEDGER_TRY(hub.context.consents.require(
-        call->clerk.name, "record that no store of this wallet has wired " + words));
+        call->clerk.name,
+        fmt::format("record that no store of this wallet has wired {}, as of the mark at {}", words,
+                    hub.context.marks.last_of_others())));
   }
   // The hub may still be asking for an order's file, whatever the ruling.
   std::set<std::string> files;

@@ -56,6 +56,9 @@ struct Order {
   bool is_anothers = false;
   // A report has spoken against this transfer alone, and not of a duplicate. It may not be plain.
   bool was_refused = false;
+  // Marks::last_of_others at the last ruling. Any later mark may be that of a file with another
+  // store's order, so a finding that it was not wired holds only until then.
+  ledger::Position others_mark_at_ruling = 0;
 
   bool is_sent_again() const { return may_reuse_ids || attempt > 0; }
   // It is in a file, and nothing shows that the hub has had that.

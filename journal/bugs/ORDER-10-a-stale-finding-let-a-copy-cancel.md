@@ -1,0 +1,15 @@
+# ORDER-10: a stale finding let a copy cancel a wired payment
+
+**Found by** the tester of the hub's fixes. Release 0.7 refuses no cancellation at a copy.
+
+**Steps.** A bank has a hub at its first copy, and needs approvals at its second. Accept a payment at the first, and have the second refuse its cancellation. Resolve the order there as `not_wired`, which is true, and enter the cancellation again. While it awaits approval, have the hub take its file. Then approve. The wired payment was cancelled.
+
+**Cause.** A copy looked at the other stores' marks only when it made its order. A finding then held for good.
+
+**Fix.** A ruling records the newest mark of another store. The gate before each sending makes the order `unknown` again if there is a later one, and so withdraws the cancellation. The words of the approver's consent have that mark's position too, so a file that leaves while the consent is awaited voids it.
+
+**Cost.** A mark does not say what it is for, so any mark of another store voids the finding. Beside a hub that takes files all the time, cancel at the hub's copy.
+
+**What stays.** The hub's mark may commit in the moment between the gate and the cancellation's own commit. Two people have then said that nothing was wired, and the hub's store shows the attention `called_off`. Only a rule of the ledger could order the two, and that takes a format.
+
+**Tests.** `SecondCopy.AFindingLapsesWhenTheHubTakesAFile` and `SoDoesAConsentToAFinding`, which fail without the fix.
