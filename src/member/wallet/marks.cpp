@@ -22,7 +22,10 @@ constexpr const char* kNamesTable = "marks_names.1";
 constexpr const char* kLostTable = "marks_lost.1";  // By store and nonce.
 constexpr const char* kLostStoresTable = "marks_lost_stores.1";
 constexpr const char* kAnnouncementsTable = "marks_announcements.1";
-constexpr const char* kAnnouncement = "";  // The name of its mark.
+constexpr const char* kMustAskTable = "marks_must_ask.1";
+// The names of two marks. No reference can be either.
+constexpr const char* kAnnouncement = "";
+constexpr const char* kQuestion = "\n";
 const Bytes kOnlyRow = {0};
 
 struct Mark {
@@ -132,6 +135,14 @@ Result<> Marks::open(Host& host) {
   const auto of_others = host.store().get_as<ledger::Position>(kOthersTable, kOnlyRow);
   PLEDGER_TRY(of_others);
   last_of_others_ = of_others->value_or(0);
+  // Release 0.7 kept neither whose marks it had read, nor what they said.
+  if (!*of_others && last_read_ != 0) {
+    on_others(last_read_);
+    host.store().put(kMustAskTable, kOnlyRow, encode(true));
+  }
+  const auto must_ask = host.store().get(kMustAskTable, kOnlyRow);
+  PLEDGER_TRY(must_ask);
+  must_ask_ = must_ask->has_value();
   const auto names = host.store().get_as<std::vector<std::string>>(kNamesTable, kOnlyRow);
   PLEDGER_TRY(names);
   names_ = names->value_or(std::vector<std::string>());
@@ -163,6 +174,12 @@ void Marks::announce() {
   if (announcements_.made_as == saved_.store) return;
   save(Announcements{saved_.store, announcements_.has_another});
   want_named(kAnnouncement);
+}
+
+void Marks::ask_for_missed_announcements() {
+  if (!std::exchange(must_ask_, false)) return;
+  host_->store().erase(kMustAskTable, kOnlyRow);
+  if (!announcements_.has_another) want_named(kQuestion);
 }
 
 Result<bool> Marks::has_lost_one_named(const std::string& name) const {
@@ -268,6 +285,8 @@ void Marks::heed(const Finding& finding, std::optional<Draft::Id> draft) {
     on_others(finding.position);
     if (said->nonce == nonce_for(host_->key(), said->mark.store, kAnnouncement))
       save(Announcements{announcements_.made_as, /*has_another=*/true});
+    if (said->nonce == nonce_for(host_->key(), said->mark.store, kQuestion))
+      save(Announcements{/*made_as=*/0, announcements_.has_another});
     const bool is_catching_up = restored_ms_ != 0 && declaration_.store != saved_.store;
     if (!said->replaces && (is_forgotten || is_catching_up)) {
       host_->store().put(kLostStoresTable, encode(said->mark.store), encode(said->mark.store));
@@ -329,6 +348,7 @@ void Marks::on_others(ledger::Position position) {
 }
 
 void Marks::on_read(ledger::Position position) {
+  if (last_read_ == 0) on_others(0);  // So the row is missing only after an earlier release.
   last_read_ = position;
   host_->store().put(kLastReadTable, kOnlyRow, encode(position));
 }

@@ -54,8 +54,10 @@ class Marks final : public Contract {
   // It is wrong for about one name in 16 million for each mark that this store has lost.
   Result<bool> has_lost_one_named(const std::string& name) const;
   // Tells the party's other stores that this one gives money out with no clerk's asking. It makes
-  // one named mark for each store and epoch, however often it is called.
+  // one named mark for each store and epoch, and one whenever another store has asked.
   void announce();
+  // Asks the other stores to announce again, if an earlier release read their marks for this one.
+  void ask_for_missed_announcements();
   bool has_another_announced() const { return announcements_.has_another; }
   // The same as `want`, in the storage of a wallet that is not running.
   static Result<> want(Storage& storage);
@@ -68,7 +70,8 @@ class Marks final : public Contract {
   bool are_recorded() const { return saved_.recorded >= saved_.wanted; }
   // A store that is carried to a new key numbers its marks afresh, and so awaits no earlier one.
   bool awaits(uint32_t wanted) const { return saved_.recorded < wanted && wanted <= saved_.wanted; }
-  // The position of the newest mark that another store made, or that this one has forgotten.
+  // The position of the newest mark that another store made, or that this one has forgotten. Any
+  // that an earlier release has read may be such a one.
   ledger::Position last_of_others() const { return last_of_others_; }
   // Tells `done` whether the marks wanted so far were recorded within `patience`.
   void when_recorded(Duration patience, Callback<bool> done);
@@ -152,6 +155,7 @@ class Marks final : public Contract {
   ledger::Position last_of_others_ = 0;
   std::vector<std::string> names_;  // Those that have no mark yet.
   Announcements announcements_;
+  bool must_ask_ = false;
   uint32_t wanted_for_held_ = 0;
   bool is_in_flight_ = false;
   std::map<uint64_t, Waiter> waiters_;

@@ -22,6 +22,12 @@ class HubPlugin final : public service::Plugin {
         [&context](const pool::Place& payment) {
           return hub_of(context).and_then([&](Hub* hub) { return hub->check_may_cancel(payment); });
         });
+    context.wallet.when_ready([&context] {
+      const notes::Member* self = context.wallet.follower().self();
+      if (self != nullptr && self->role == notes::Role::bank && !context.restore.is_only_copy() &&
+          !context.restore.is_unconfirmed())
+        context.marks.ask_for_missed_announcements();
+    });
     return {};
   }
 
