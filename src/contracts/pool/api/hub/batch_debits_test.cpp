@@ -1,4 +1,5 @@
-// A transfer that the bank has refused, however it said so, does not unsettle the rest of its batch.
+// A transfer that the bank has refused, however it said so, does not unsettle the rest of its
+// batch.
 #include <re2/re2.h>
 
 #include "contracts/pool/api/hub/test_orders.h"

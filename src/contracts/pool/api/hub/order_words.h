@@ -25,8 +25,8 @@ struct BanksWord {
   Kind kind{};
   Attempt attempt{};
   std::string sentence;
-  std::string status{};  // A report's code.
-  std::string entry{};   // A debit's id.
+  std::string status{};     // A report's code.
+  std::string entry{};      // A debit's id.
   bool is_refusal = false;  // See Order::was_refused.
 };
 

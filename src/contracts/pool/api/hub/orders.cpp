@@ -94,7 +94,9 @@ void Orders::note_as_delivered(const std::string& file) {
 }
 
 Result<bool> Orders::was_delivered(const std::string& file) const {
-  return store_.get(kDeliveredTable, encode(file)).map([](const auto& row) { return row.has_value(); });
+  return store_.get(kDeliveredTable, encode(file)).map([](const auto& row) {
+    return row.has_value();
+  });
 }
 
 void Orders::move(Order& order, OrderStage stage, std::string why) {
