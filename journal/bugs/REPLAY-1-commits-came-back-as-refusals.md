@@ -34,3 +34,5 @@
 **What is still open** shows in `OpenBugOfRecoveries.ALostBidIsNotDroppedThoughItsAuctionHasClosedMeanwhile`, which is expected to fail.
 
 **The tester of the fix** found that a file's row which is given up stayed `pending` for good, so `pledger import` never returned and could not try it again. A file took a row with no request for one that it had yet to enter. Such a row now ends as `not_entered`, which a retry takes up. `Replaying.ARowThatIsGivenUpEndsAndCanBeTriedAgain` shows it.
+
+**A dropped payback left its credit `booked`.** The tester of the fix found it. The hub hears only of outcomes, and a request that is given up has none. So the credit never came among the waiting ones, and its borrower owed too much. The hub now goes through the list of losses before it answers, and follows the paybacks of each entry that one names. A dropped payback counts as failed, and no longer hides the later parts of its credit. This costs one look at each such entry after every start. The first story of `hub/given_up_test.cpp` failed before. The rest is from reading. Approvals are listed from the book, and a call that waits for a dropped request gets 500 `no_answer`. A wire order could stay `cancelled` if its cancellation were dropped while its acceptance stands. An attempt to stage that with a lost reinstatement failed, since the cancellation committed again.

@@ -93,6 +93,7 @@ class Hub {
   Result<> doubt_orders(bool is_restored);
 
   // These are in order_intake.cpp.
+  Result<> heed_losses();
   void read_history(size_t kind, const Call::Ptr& call, const std::function<Result<>()>& answer);
   Result<std::optional<Order>> take_acceptance(const wallet::RequestState& acceptance,
                                                uint64_t sealed_ms);
@@ -107,6 +108,7 @@ class Hub {
   Result<bool> index_old_rows();
 
   bool are_old_rows_indexed_ = false;
+  uint64_t last_loss_heeded_ = 0;
   State state_;
   service::HubShare share_;
 };

@@ -2,6 +2,7 @@
 // bank with a hub than at any other. A route needs them all, and a cancellation only its own. Both
 // go through `take_acceptance`, so a missing row never stands for "not wired".
 #include "contracts/pool/api/hub/hub.h"
+#include "contracts/pool/api/hub/paybacks.h"
 #include "contracts/pool/api/plugin.h"
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/wallet/state_of.h"
@@ -74,13 +75,28 @@ void Hub::when_up_to_date(const Call::Ptr& call, std::function<Result<>()> answe
   });
 }
 
+// A request that a recovery has lost or given up gets no outcome of which the hub could be told.
+// Losses are kept for good, and to heed one twice does no harm, so nothing is saved.
+Result<> Hub::heed_losses() {
+  const auto& all = context.wallet.losses().all();
+  for (auto next = all.upper_bound(last_loss_heeded_); next != all.end(); ++next) {
+    if (const auto entry = entry_of_payback(next->second.state.request.ref))
+      PLEDGER_TRY(look_again_at(*this, *entry, /*is_for_later=*/false));
+    last_loss_heeded_ = next->first;
+  }
+  return {};
+}
+
 void Hub::read_history(size_t kind, const Call::Ptr& call,
                        const std::function<Result<>()>& answer) {
   const auto or_refuse = [call](const Result<>& done) {
     if (!done) call->send_error(done.error());
   };
-  if (const Result<> heeded = heed_tenure(); !heeded || kind == kFollowed.size())
-    return or_refuse(heeded.and_then([&] { return call->check_may_resume(); }).and_then(answer));
+  if (const Result<> heeded = heed_tenure(); !heeded || kind == kFollowed.size()) {
+    return or_refuse(heeded.and_then([this] { return heed_losses(); })
+                         .and_then([&] { return call->check_may_resume(); })
+                         .and_then(answer));
+  }
   if (const Result<bool> has_more = index_old_rows(); !has_more || *has_more) {
     return or_refuse(has_more.map([&](bool) {
       context.in_next_slice(call, [=, this] { return read_history(0, call, answer), Result<>(); });

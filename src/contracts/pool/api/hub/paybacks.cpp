@@ -106,11 +106,15 @@ void claim_paybacks(Context& context) {
 Result<Paybacks> paybacks_of(const Context& context, const std::string& entry) {
   const Result<size_t> sealed = last_sealed_number(context, entry);
   PLEDGER_TRY(sealed);
+  const wallet::Operation pay = to_wallet(pool::Operation::pay);
   Paybacks paybacks;
   for (size_t index = 0;; ++index) {
-    auto found = context.wallet.find(to_wallet(pool::Operation::pay), ref_of_payback(entry, index));
+    const std::string ref = ref_of_payback(entry, index);
+    auto found = context.wallet.find(pay, ref);
     PLEDGER_TRY(found);
-    if (!*found && index >= *sealed) break;
+    const bool is_dropped = !*found && context.wallet.losses().has_dropped(pay, ref);
+    paybacks.has_failed |= is_dropped;
+    if (!*found && !is_dropped && index >= *sealed) break;
     if (!*found) continue;
     const wallet::RequestState& state = paybacks.all.emplace_back(std::move(**found));
     const bool has_failed = service::status_of(state) > service::Status::committed ||
@@ -136,7 +140,9 @@ void follow_paybacks(Hub& hub, BankEntry& entry, const Paybacks& paybacks) {
         paybacks.has_failed ? "payback_failed" : "rest",
         fmt::format(
             "{} of it is not booked{}.", to_string(rest),
-            paybacks.has_failed ? ", since a payback was refused, rejected or reversed" : "")};
+            paybacks.has_failed
+                ? ", since a payback was refused, rejected or reversed, or a recovery lost it"
+                : "")};
   }
   hub.entries.put(entry, std::exchange(entry.stage, stage));
 }
@@ -144,11 +150,12 @@ void follow_paybacks(Hub& hub, BankEntry& entry, const Paybacks& paybacks) {
 Result<> look_again_at(Hub& hub, const std::string& id, bool is_for_later) {
   auto found = hub.entries.find(id);
   PLEDGER_TRY(found);
-  if (!*found || (*found)->stage == EntryStage::dismissed) return {};
+  if (!*found || (*found)->stage >= EntryStage::matched) return {};  // Or dismissed.
   BankEntry& entry = **found;
   if (const iso20022::Movement* credit = entry.movement(); !credit || !credit->is_credit) return {};
   const auto paybacks = paybacks_of(hub.context, id);
-  if (paybacks && paybacks->all.empty()) return {};  // A clerk chose a reference like theirs.
+  // A clerk may have chosen a reference like theirs.
+  if (paybacks && paybacks->all.empty() && !paybacks->has_failed) return {};
   if (paybacks && !is_for_later) {
     follow_paybacks(hub, entry, *paybacks);
   } else if (entry.stage == EntryStage::booked) {
