@@ -102,10 +102,13 @@ async function readUploads(pages) {
 }
 
 // A row stays in conflict once another try of its reference has committed, or a clerk has stated
-// it otherwise since. It then has no retry.
-async function addMayCorrect(upload) {
-  const { rows } = await get(`/v1/imports/${upload.id}/setbacks`, { rows: "corrected", limit: 1 });
-  upload.has_corrected = rows.length > 0;
+// it otherwise since. It then has no retry. A rejected payment may go only with its refused draw.
+async function addRetries(upload) {
+  const inDoubt = { corrected: upload.conflicts, rejected: upload.refused && upload.rejected };
+  for (const kind of Object.keys(inDoubt).filter((one) => inDoubt[one] > 0)) {
+    const { rows } = await get(`/v1/imports/${upload.id}/setbacks`, { rows: kind, limit: 1 });
+    upload[`has_${kind}`] = rows.length > 0;
+  }
 }
 
 export function importsCard(signal) {
@@ -145,7 +148,7 @@ export function importsCard(signal) {
       Object.entries(retries).map(
         ([kind, name]) =>
           upload[name] > 0 &&
-          (kind !== "corrected" || upload.has_corrected !== false) &&
+          upload[`has_${kind}`] !== false &&
           link(`Retry ${kind} rows`, () => retry(upload, kind)),
       ),
       link("Download result", () =>
@@ -174,8 +177,8 @@ export function importsCard(signal) {
   );
   const refresh = keepFresh(signal, async () => {
     const uploads = await readUploads(pages);
-    const short = uploads.filter(({ conflicts, rows }) => conflicts > 0 && rows <= mostRowsPolled);
-    for (const upload of short) await addMayCorrect(upload);
+    const short = uploads.filter(({ rows }) => rows <= mostRowsPolled);
+    for (const upload of short) await addRetries(upload);
     list.update({ uploads, hasMore: uploads.length === pages * uploadsAtOnce });
     await setbacks.follow(uploads);
   });

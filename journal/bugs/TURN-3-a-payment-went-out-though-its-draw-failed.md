@@ -21,3 +21,5 @@ In one lane that would have been a new bug. A blocked payment holds up the lane'
 A tied draw now counts as having its payment's counterparty, and a tied payment no longer bars later draws, just as with a draw-and-pay. That file takes eight transactions in place of sixty. `PaymentBehindItsDraw.TakesNoTransactionAtEachChangeOfBank` failed before this.
 
 The model's seed 12315 then showed the payment as half of a pair between its receipt and its seal. One that waits for a draw now counts as single from its entry.
+
+**A retry drew and did not pay.** The tester of the fix found it. A payment behind a refused draw used to be `refused`, and is now `rejected`, which `--try-again` skips. Asking for rejected rows did the opposite, and paid with other cash. A payment that fell with the draw above it is now taken exactly if that draw is, or has been tried again by itself. The page asks the wallet which rows a retry takes, so it follows. The same tester saw a failed draw and a separate, rejected payment shown as a `pair`. Such a payment is now noted as single too, though not if release 0.7 read its seal. The four stories of `import_fallen_rows_test.cpp` failed before, as did that of `as_stated_test.py` for the page.

@@ -12,7 +12,7 @@ YEAR = date.today().year + 1
 
 
 class AsStatedTest(ClerkCase):
-    exporters = 4
+    exporters = 5
 
     def write(self, name: str, text: str) -> Path:
         (self.folder / name).write_text(text)
@@ -41,6 +41,22 @@ class AsStatedTest(ClerkCase):
         page.expect(r"\$5,000.00", "dialog")
         page.agree()
         eventually(lambda: self.balances()["drawn"] == "55000.00", "the corrected row")
+
+    def test_a_payment_that_fell_with_its_draw_is_retried_with_it(self) -> None:
+        """TURN-3."""
+        page = self.page
+        self.start_as("exporter-0005")
+        all_room = self.balances()["available"]
+        self.command("wallet", "draw", "ALL", all_room)
+        rows = f"Ref,Type,Amount,To\nA,draw,70,\nA,pay,70,{BANK}\n"
+        self.command("import", self.write("june.csv", rows), exits=2)
+        self.command("wallet", "repay", "ALL", all_room)
+        page.go("Upload")
+        page.expect("(?s)1 refused.*1 rejected", "#imports")
+        page.persist(lambda: "Retry rejected" not in page.text("#imports"), "the button to go")
+        page.click("Retry refused rows")
+        self.assertEqual(page.agree(), "Try the 2 refused rows of june.csv again?")
+        page.expect("(?s)tried again.*2 committed", "#imports")
 
     def test_a_preview_names_a_saved_order_of_dates_and_counts_every_overdue_row(self) -> None:
         page = self.page

@@ -160,8 +160,8 @@ void Engine::remember_pairs(std::span<const Decision> decisions, ledger::Format 
   for (size_t index = 0; index < decisions.size(); ++index) {
     if (index == 0 || !are_halves(decisions[index - 1], decisions[index])) {
       const auto& [request, outcome] = decisions[index];
-      if (request.operation == Operation::pay && outcome == Outcome::withdrawn &&
-          format >= ledger::Format::v3) {
+      const bool is_turned_down = outcome == Outcome::withdrawn || outcome == Outcome::rejected;
+      if (request.operation == Operation::pay && is_turned_down && format >= ledger::Format::v3) {
         remember_as_single(host_->store(), to_wallet(request));
       }
       continue;

@@ -8,6 +8,7 @@
 #include "contracts/pool/api/wiring.h"
 #include "contracts/pool/rules/pair.h"
 #include "crypto/hash.h"
+#include "notes/ref.h"
 #include "service/api/input.h"
 #include "wallet/requests/overtaken.h"
 
@@ -152,6 +153,40 @@ std::optional<uint16_t> round_to_follow(const Context& context, const Kinds& kin
   return if_asked_for(status == Status::committed ? "returned" : to_string(status));
 }
 
+// Takes a file's rows for a retry, and must be shown each of them in order. A payment that fell
+// with the draw above it goes with that draw, and never without it, when it would take other cash.
+class Choice {
+ public:
+  explicit Choice(Kinds kinds) : kinds_(std::move(kinds)) {}
+
+  // As `round_to_follow`.
+  std::optional<uint16_t> take(const Context& context, const WholeRow& whole) {
+    const auto& [row, is_pair, state, why_turned_away] = whole;
+    const std::optional<uint16_t> round = round_to_follow(context, kinds_, whole);
+    const auto key = [&asked = row.request] {
+      return std::pair(notes::plain_ref(asked.ref), asked.amount);
+    };
+    if (!is_pair && row.request.operation == pool::Operation::draw) {
+      if (whole.ending().value_or(Ending::committed) != Ending::committed) {
+        goes_on_[key()] = round.has_value();
+      } else if (state && state->request.round > 0) {  // It has been tried again by itself.
+        goes_on_[key()] = kinds_.contains("refused") || kinds_.contains("rejected");
+      }
+    }
+    const bool has_fallen = !is_pair && row.request.operation == pool::Operation::pay && state &&
+                            state->outcome == wallet::Outcome::withdrawn &&
+                            state->declined_by.empty() && whole.ending() != Ending::conflict;
+    const auto draw = has_fallen ? goes_on_.find(key()) : goes_on_.end();
+    if (draw == goes_on_.end()) return round;
+    return draw->second ? round_to_follow(context, {"rejected"}, whole) : std::nullopt;
+  }
+
+ private:
+  Kinds kinds_;
+  // For each draw that has failed, whether its payment is taken.
+  std::map<std::pair<std::string, notes::Amount>, bool> goes_on_;
+};
+
 bool is_setback(const Context& context, const Call& call, const Reading& file,
                 const WholeRow& row) {
   if (row.ending().value_or(Ending::committed) != Ending::committed) return true;
@@ -171,13 +206,12 @@ struct RowList {
   bool (*is_wanted)(const Context&, const Call&, const Reading&, const WholeRow&) = nullptr;
   uint64_t after = 0;
   uint64_t limit = 0;
-  std::optional<Kinds> to_retry{};
+  std::optional<Choice> to_retry{};
   uint64_t listed = 0;
 
   bool visit(const Reading& file, const WholeRow& row) {
-    if (row.row.number <= after || (!row.state && !row.ending()) ||
-        !is_wanted(context, *caller, file, row) ||
-        (to_retry && !round_to_follow(context, *to_retry, row)))
+    if ((to_retry && !to_retry->take(context, row)) || row.row.number <= after ||
+        (!row.state && !row.ending()) || !is_wanted(context, *caller, file, row))
       return true;
     download.add(result_of(context, *caller, row));
     return ++listed < limit;
@@ -201,7 +235,7 @@ Result<> list_rows(Context& context, const Call::Ptr& call) {
   const auto kinds = kIsWanted == is_setback ? query.optional_text("rows") : std::nullopt;
   PLEDGER_TRY(query.check());
   if (kinds)
-    PLEDGER_TRY(kinds_in(*kinds).map([&](Kinds each) { list.to_retry = std::move(each); }));
+    PLEDGER_TRY(kinds_in(*kinds).map([&](Kinds each) { list.to_retry.emplace(std::move(each)); }));
   return answer_from_rows(context, call, std::move(list));
 }
 
@@ -261,7 +295,7 @@ Result<> download(Context& context, const Call::Ptr& call) {
 // comes from their failures, so two clerks who ask at once make one retry.
 struct RetriedRows {
   Context& context;
-  Kinds kinds;
+  Choice choice;
   std::vector<sheets::Row> rows;
   std::vector<uint16_t> rounds;
   std::optional<ImportId> under_way{};  // Another retry that has one of the rows.
@@ -272,7 +306,7 @@ struct RetriedRows {
       under_way = imports_of(context).retry_that_awaits(*whole.state);
       if (under_way == file.import.id) under_way.reset();
     }
-    if (const auto round = round_to_follow(context, kinds, whole)) add(whole, *round);
+    if (const auto round = choice.take(context, whole)) add(whole, *round);
     return true;
   }
 
@@ -326,8 +360,8 @@ Result<> retry(Context& context, const Call::Ptr& call) {
   PLEDGER_TRY(query.check());
   const Result<Kinds> kinds = kinds_in(stated);
   PLEDGER_TRY(kinds);
-  RetriedRows retry{context, *kinds};
-  if (retry.kinds.contains("returned") && !call->has_fresh_books) {
+  RetriedRows retry{context, Choice(*kinds)};
+  if (kinds->contains("returned") && !call->has_fresh_books) {
     return fail("old_books", "the wallet may not have read a return");
   }
   const notes::Member* self = context.wallet.follower().self();
