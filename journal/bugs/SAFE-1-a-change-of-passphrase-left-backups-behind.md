@@ -17,3 +17,5 @@ The blocks now stop at their first failure, add the line if it is missing, and r
 **Cost.** Two or three runs of Argon2id for each distinct seed file in the folder. A second run needs the old passphrase too.
 
 **Tests.** The three tests of `wrapped_keys_test.py` that name this row failed on release 0.7 and its manual.
+
+**The fix moved another copy's backups.** The tester of the fix found it. Two copies that share a backup folder and a passphrase have one seed in different bytes, just as one wallet has before and after a rebuild. The command moved them all, and named none. If a backup with other bytes is newer than this wallet's seed file, another copy made it, so all with those bytes are now left alone and named. If none is newer, nothing tells the two cases apart. Those are moved, since the manual goes on to remove the old passphrase, and each is named with what the other copy would need. Every other backup that moves is named too. `wrapped_keys_test.py` has a test with two copies.

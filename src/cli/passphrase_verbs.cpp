@@ -21,6 +21,10 @@ CLI::App& add_passphrase_change(CLI::App& parent, const char* help, ChangePassph
   return add_passphrase_options(verb, "old-", old->file, old->command, "The passphrase so far");
 }
 
+void name_each(std::span<const std::filesystem::path> backups, std::string_view fate) {
+  for (const std::filesystem::path& backup : backups) fmt::print("{}: {}\n", fate, backup.string());
+}
+
 }  // namespace
 
 CLI::App& add_passphrase_options(CLI::App& verb, const std::string& prefix,
@@ -42,11 +46,15 @@ void add_change_of_seeds_passphrase(
             [&](const service::Config& config) { return service::change_passphrase(config, old); })
         .map([](const service::PassphraseChange& done) {
           fmt::print("The new passphrase opens the seed. Backups changed: {}.\n",
-                     done.backups_changed);
-          for (const std::filesystem::path& backup : done.closed) {
-            fmt::print("Left alone, since this user cannot open it with either passphrase: {}\n",
-                       backup.string());
-          }
+                     done.changed.size() + done.changed_in_doubt.size());
+          name_each(done.changed, "Changed");
+          name_each(done.changed_in_doubt,
+                    "Changed. If another copy of this wallet made it, that copy now needs the new "
+                    "passphrase for it");
+          name_each(done.of_other_copies,
+                    "Left under the old passphrase, since another copy of this wallet made it");
+          name_each(done.closed,
+                    "Left alone, since this user cannot open it with either passphrase");
         });
   };
   add_passphrase_change(

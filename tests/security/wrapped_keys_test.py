@@ -95,11 +95,34 @@ class WrappedKeysTest(unittest.TestCase):
 
         said = change("wallet", config, old)
         self.assertIn("changed: 1", said)
+        self.assertIn(f"needs the new passphrase for it: {backup}", said)
         self.assertIn(f"either passphrase: {anothers}", said)
         late = away.rename(backups / "brought-back")
         self.assertIn("changed: 1", change("wallet", config, old))
         for each in (backup, late):
             pledger("wallet", "check", "--config", config, "--backup", each)
+
+    def test_a_change_leaves_the_backups_of_another_copy_and_names_all(self) -> None:
+        """SAFE-1. The two copies share a backup folder and a passphrase."""
+        cluster = self.enterContext(closing(LocalCluster(1, validators=1)))
+        folder = cluster.login_file(EXPORTER).parent
+        config, old = folder / "wallet.toml", folder / "passphrase"
+        (backups := cluster.folder.parent / "backups").mkdir()
+        configure(config, backup_folder=str(backups))
+        second = shutil.copytree(folder, folder.with_name("second")) / "wallet.toml"
+        pledger("wallet", "reset-admin", "--beside", "--config", second)
+        cluster.run("start")
+        eventually(lambda: list(backups.glob("2*")), "a scheduled backup")
+        cluster.run("stop")
+        (backup,) = backups.glob("2*")
+
+        use_command(second)
+        said = change("wallet", second, old)
+        pledger("wallet", "check", "--config", config, "--backup", backup)
+        self.assertIn(f"another copy of this wallet made it: {backup}\n", said)
+        use_command(config)
+        self.assertIn(f"Changed: {backup}\n", change("wallet", config, old))
+        pledger("wallet", "check", "--config", config, "--backup", backup)
 
     def test_a_wallet_its_backups_and_a_validator_go_on_under_a_new_passphrase(self) -> None:
         cluster = self.enterContext(closing(LocalCluster(1, validators=1)))

@@ -1,13 +1,16 @@
 #include "service/folder/passphrase_change.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <map>
 
 #include "base/descriptor.h"
 #include "base/files.h"
 #include "crypto/hash.h"
+#include "service/folder/backup_folder.h"
 #include "service/folder/seed_file.h"
 
 namespace pledger::service {
@@ -85,34 +88,51 @@ Bytes sealed_again(const OpenedSeed& opened, const std::string& next) {
   return seal_seed(opened.seed, next, salt);
 }
 
+// A change of passphrase keeps this time. It is UINT64_MAX if it is not known.
+uint64_t time_of_sealing(const fs::path& data) {
+  struct stat seed{};
+  if (::stat((data / kSeedFile).c_str(), &seed) != 0) return UINT64_MAX;
+  return seed.st_mtim.tv_sec * uint64_t{1000} + seed.st_mtim.tv_nsec / 1'000'000;
+}
+
 // What is to be written, and what is left alone.
 class Plan {
  public:
   // The new passphrase is the first.
-  Plan(std::vector<std::string> passphrases, const notes::Seed& seed)
-      : passphrases_(std::move(passphrases)), seed_(seed) {}
+  Plan(std::vector<std::string> passphrases, const OpenedSeed& own)
+      : passphrases_(std::move(passphrases)), own_(own) {}
 
-  // Says whether any of them has this seed.
-  bool add(const Copies& copies) {
+  // Says whether any of them has this seed. `sealed_ms` is given for a place that may be shared.
+  bool add(const Copies& copies, std::optional<uint64_t> sealed_ms = {}) {
+    const auto is_newer = [&](const fs::path& folder) {
+      return time_of_backup(folder.filename()).value_or(0) > sealed_ms;
+    };
     bool has_own = false;
     for (const auto& [sealed, folders] : copies) {
       const Result<OpenedSeed> opened = unseal_seed(sealed, passphrases_);
-      if (!opened) std::ranges::copy(folders, std::back_inserter(closed));
-      if (!opened || opened->seed.reveal() != seed_.reveal()) continue;
+      if (!opened) std::ranges::copy(folders, std::back_inserter(change.closed));
+      if (!opened || opened->seed.reveal() != own_.seed.reveal()) continue;
       has_own = true;
       if (opened->passphrase == passphrases_.front()) continue;
       const Bytes next = sealed_again(*opened, passphrases_.front());
+      const bool is_own = !sealed_ms || sealed == own_.sealed || next == own_.sealed;
+      if (!is_own && std::ranges::any_of(folders, is_newer)) {
+        std::ranges::copy(folders, std::back_inserter(change.of_other_copies));
+        continue;
+      }
+      std::ranges::copy(folders,
+                        std::back_inserter(is_own ? change.changed : change.changed_in_doubt));
       for (const fs::path& folder : folders) writes.emplace_back(folder / kSeedFile, next);
     }
     return has_own;
   }
 
   std::vector<std::pair<fs::path, Bytes>> writes;
-  std::vector<fs::path> closed;
+  PassphraseChange change;
 
  private:
   std::vector<std::string> passphrases_;
-  const notes::Seed& seed_;
+  const OpenedSeed& own_;
 };
 
 }  // namespace
@@ -130,19 +150,19 @@ Result<PassphraseChange> change_passphrase(const Config& config, const passphras
   if (!own && own.error().code == "wrong_passphrase") return fail(wrong_passphrase(config, old));
   PLEDGER_TRY(own);
 
-  Plan plan(*passphrases, own->seed);
+  Plan plan(*passphrases, *own);
   PLEDGER_TRY(copies_in(config.data / "backups").map([&](const Copies& all) { plan.add(all); }));
   if (const fs::path& place = config.backups.folder; !place.empty()) {
     const Result<Copies> copies = copies_in(place);
     PLEDGER_TRY(copies);
-    if (!plan.add(*copies)) {
+    if (!plan.add(*copies, time_of_sealing(config.data))) {
       return fail("storage",
                   place.string() +
                       " has no backup of this seed, so it may not be mounted. Nothing was changed. "
                       "If it has never had one, leave `backup_folder` empty for this command");
     }
   }
-  PassphraseChange change{plan.writes.size(), plan.closed};
+  PassphraseChange change = plan.change;
   plan.add({{own->sealed, {config.data}}});
   for (const auto& [file, sealed] : plan.writes) PLEDGER_TRY(replace_keeping_time(file, sealed));
   return change;
