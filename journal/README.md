@@ -46,7 +46,6 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [REPLAY-3: a retry, a clerk's name and an extract did not outlast a recovery](bugs/REPLAY-3-receipts-names-and-extracts-after-a-recovery.md) | Fixed in part |
 | [REPLAY-7: a receiver waited for a transfer that its sender had given up](bugs/REPLAY-7-waiting-for-what-was-given-up.md) | Fixed in part |
 | [REPLAY-9: a host stayed stopped after a fork, and a new key's wallet could not lock again](bugs/REPLAY-9-a-stopped-host-and-a-second-lock.md) | Fixed in part |
-| [SCREEN-6: by keyboard, a second tick changes another clerk's role](bugs/SCREEN-6-a-tick-by-keyboard-changes-another-clerks-role.md) | Open |
 | [SCREEN-7: a statement's file lacks the pledges that its screen shows](bugs/SCREEN-7-a-statements-file-lacks-the-pledges-of-its-screen.md) | Open |
 | [SHOW-1: an edited statement passes for one of release 0.5](bugs/SHOW-1-an-edited-statement-passes-for-an-old-one.md) | Open |
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
@@ -848,8 +847,10 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ROW-2: an answer about some cells was applied to others](bugs/ROW-2-an-answer-covered-other-cells.md) | Fixed |
 | [ROW-3: cells that decide money were dropped or guessed](bugs/ROW-3-cells-were-dropped-or-guessed.md) | Fixed |
 | [SAFE-1: the manual destroyed a passphrase, and its change left backups behind](bugs/SAFE-1-a-change-of-passphrase-left-backups-behind.md) | Fixed |
+| [SCREEN-1: an approver was told the wrong loans](bugs/SCREEN-1-an-approver-was-told-the-wrong-loans.md) | Fixed |
 | [SCREEN-4: a slip in a due date swallowed the next entries](bugs/SCREEN-4-a-slip-in-a-date-swallowed-entries.md) | Fixed |
 | [SCREEN-5: a day that does not exist was taken for no day](bugs/SCREEN-5-an-impossible-day-was-taken-for-none.md) | Fixed |
+| [SCREEN-6: by keyboard, a second tick changes another clerk's role](bugs/SCREEN-6-a-tick-by-keyboard-changes-another-clerks-role.md) | Fixed |
 | [SHEET-1 and SHEET-5: punctuation made dollars a unit, and hid other units](bugs/SHEET-1-titles-of-dollars-and-units.md) | Fixed |
 | [SHEET-2 and SHEET-3: the check of shifted rows refused sound exports, and missed other shifts](bugs/SHEET-2-shifts-by-kinds.md) | Fixed |
 | [SHEET-4: a reference that had lost only its prefix was drawn again](bugs/SHEET-4-a-lost-prefix.md) | Fixed |

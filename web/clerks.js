@@ -28,12 +28,12 @@ import { signOnCard } from "./sign_on.js";
 const settlingMs = 1000; // A click that comes sooner was aimed at where the rows had been.
 const roles = ["view", "enter", "approve", "administer", "settle", "audit"];
 
-function roleBoxes(held, attributes = {}) {
+function roleBoxes(held, attributes = {}, holder = "") {
   const box = (role) =>
     h(
       "label",
       {},
-      h("input", { type: "checkbox", value: role, checked: held.includes(role) }),
+      h("input", { type: "checkbox", value: role, checked: held.includes(role), "data-key": `${role} ${holder}` }),
       capitalise(role),
     );
   return h("fieldset", { class: "checks", "aria-label": "Roles", ...attributes }, roles.map(box));
@@ -123,7 +123,7 @@ function staffCard(signal) {
   ];
   const columns = [
     { title: "Name", cell: (clerk) => clerk.name },
-    { title: "Roles", cell: (clerk) => roleBoxes(clerk.roles, { onchange: setRole(clerk), disabled: clerk.signs_on }) },
+    { title: "Roles", cell: (clerk) => roleBoxes(clerk.roles, { onchange: setRole(clerk), disabled: clerk.signs_on }, clerk.name) },
     { title: "Access", class: "actions", cell: actions },
   ];
   const unrecorded =

@@ -123,7 +123,7 @@ export const column = {
     cell: (row) => [describe(row), particulars(row)],
   },
   ref: { title: "Reference", class: "ref", cell: reference },
-  amount: moneyColumn("Amount", (row) => hasAmount(row) && wholeSum(row)),
+  amount: moneyColumn("Amount", (row) => hasAmount(row) && (row.whole ?? wholeSum(row))),
   status: { title: "Status", cell: status },
   clerk: { title: "Entered by", cell: clerks },
 };

@@ -48,7 +48,15 @@ addEventListener("pointerdown", ({ button, target }) => {
 addEventListener("pointermove", ({ buttons }) => buttons === 0 && release());
 for (const end of ["pointerup", "pointercancel", "blur"]) addEventListener(end, release);
 
-// An element that is redrawn only when its data changes, so that polling disturbs no one's focus.
+// The one control in `element` that has this key or label, if there is just one.
+const nameOf = (control) => control.dataset.key ?? control.getAttribute("aria-label");
+function onlyControl(element, name) {
+  const named = [...element.querySelectorAll("input, button")].filter((each) => nameOf(each) === name);
+  return name && named.length === 1 ? named[0] : null;
+}
+
+// An element that is redrawn only when its data changes. A control keeps the focus through that if
+// it has a `data-key` or a label of its own, since otherwise the next Tab starts at the first row.
 export function live(draw, attributes = {}) {
   const element = h("div", attributes);
   let shown;
@@ -58,7 +66,10 @@ export function live(draw, attributes = {}) {
     const text = JSON.stringify(data);
     if (text === shown) return;
     const { scrollLeft = 0, scrollTop = 0 } = element.querySelector(".scrolls") ?? {};
+    const focused = nameOf(document.activeElement);
+    const hadFocus = onlyControl(element, focused) === document.activeElement;
     show(element, draw(data));
+    if (hadFocus) onlyControl(element, focused)?.focus({ preventScroll: true });
     element.querySelector(".scrolls")?.scrollTo(scrollLeft, scrollTop);
     shown = text;
   };

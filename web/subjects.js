@@ -4,6 +4,15 @@ import { get, unlessCatchingUp } from "./api.js";
 import { answersPayment, wholeSum } from "./columns.js";
 import { dueWords, money } from "./format.js";
 
+const paybackNouns = {
+  wire: "wire",
+  credit: "use of credit",
+  wired_back: "wire-back of credit",
+  waiver: "waiver",
+  interest_waiver: "waiver of interest",
+  fee_waiver: "waiver of fees",
+};
+
 async function readPayment(id) {
   const { ref, due, clerk_in_doubt } = await get(`/v1/payments/${id}`);
   return { payment: { id, ref, clerk_in_doubt }, subject: due && `${dueWords(due)}.` };
@@ -18,20 +27,28 @@ async function readLoan(id) {
   return { subject: `The loan ${ref ?? id} is of ${money(amount)}${owed}, and ${due}.` };
 }
 
+async function nameLoans(ids) {
+  const name = async (id) => (await get(`/v1/payments/${id}`)).ref ?? id;
+  const names = await Promise.all(ids.map(name));
+  return `the ${ids.length === 1 ? "loan" : "loans"} ${names.join(", ")}`;
+}
+
 async function readPayback(ref) {
   const payback = await get("/v1/requests", { operation: "pay", ref });
-  const { value_date: day, loan } = payback.details ?? {};
-  const named = loan && (await get(`/v1/payments/${loan}`));
+  const { value_date: day, loan, loans = loan && [loan], cause = "wire" } = payback.details ?? {};
   const whole = wholeSum(payback);
-  const target = named ? `the loan ${named.ref ?? loan}` : "the loans that were due first";
+  const target = loans ? await nameLoans(loans) : "the loans that were due first";
+  const paid = cause === "wired_back" ? "" : ` for ${target}`;
   const dated = day ? `, with the value date ${day}` : "";
-  return { whole, subject: `It undoes the whole wire of ${money(whole)} for ${target}${dated}.` };
+  const subject = `It undoes the whole ${paybackNouns[cause]} of ${money(whole)}${paid}${dated}.`;
+  return { whole, subject };
 }
 
 function read(request) {
   const { operation, ref, details } = request;
   if (answersPayment(request) || operation === "cancel") return readPayment(ref);
   if (operation === "reverse") return readPayback(ref);
+  if (details?.loans) return nameLoans(details.loans).then((all) => ({ subject: `It is for ${all}.` }));
   return details?.loan ? readLoan(details.loan) : Promise.resolve({});
 }
 

@@ -11,23 +11,6 @@ from stage import BANK, FIRM, Stage, attempt, need
 
 class Bugs(unittest.TestCase):
     @staged()
-    def test_SCREEN_1_an_approver_is_told_which_loans_a_reversal_is_for(self, stage: Stage) -> None:
-        stage.start_all()
-        bank = stage.bank
-        for invoice in ("INV-OLD", "INV-A", "INV-B"):
-            bank.accept(stage.firm.ask_for(invoice, "500"))
-        bank.commit("pay", "WIRE-1", "", FIRM, wired="1000", invoices=["INV-A", "INV-B"])
-        bank.hire("ana", "approve")
-        bank("setPolicy", {"approval_above": "100"})
-        bank.enter("reverse", "WIRE-1", wait=0)
-        page = sign_in_at_the_bank(stage)
-        page.go("Approvals")
-        page.expect("It undoes", "#approvals")
-        shown = page.text("#approvals")
-        with known_bug("SCREEN-1"):
-            self.assertRegex(shown, "(?s)INV-A.*INV-B")
-
-    @staged()
     def test_SCREEN_2_the_details_of_a_cancelled_loan_say_so(self, stage: Stage) -> None:
         stage.start_all()
         stage.bank.accept(loan := stage.firm.ask_for("INV-7", "900"))
@@ -56,24 +39,6 @@ class Bugs(unittest.TestCase):
         shown = page.text("#approvals")
         with known_bug("SCREEN-3"):
             self.assertNotRegex(shown, r"\btrue\b")
-
-    @staged()
-    def test_SCREEN_6_a_box_of_a_clerks_roles_keeps_the_focus_once_it_is_ticked(
-            self, stage: Stage) -> None:
-        stage.start_all()
-        stage.bank.hire("zoe", "view")
-        page = sign_in_at_the_bank(stage)
-        page.go("Clerks")
-        page.expect("zoe", "#staff")
-        box = "#staff tr:last-child [value=enter]"
-        page.persist(lambda: page.find(box).send_keys(" ") or True, "zoe's box")
-        need(lambda: "enter" in stage.bank("listClerks")["clerks"][-1]["roles"], "the role")
-        stage.bank.hire("abel", "view")  # It shows once the list has been read again.
-        page.expect("abel", "#staff")
-        has_focus = page.driver.execute_script(
-            "return document.activeElement.matches(arguments[0])", box)
-        with known_bug("SCREEN-6"):
-            self.assertTrue(has_focus, "the next Tab starts at the first clerk of the list")
 
     @staged()
     def test_SCREEN_7_a_statements_file_has_the_rows_of_its_screen(self, stage: Stage) -> None:

@@ -24,6 +24,43 @@ def sign_in_at_the_bank(stage: Stage) -> Browser:
 
 class Bugs(unittest.TestCase):
     @staged()
+    def test_SCREEN_1_an_approver_is_told_which_loans_a_reversal_is_for(self, stage: Stage) -> None:
+        stage.start_all()
+        bank = stage.bank
+        for invoice in ("INV-OLD", "INV-A", "INV-B"):
+            bank.accept(stage.firm.ask_for(invoice, "500"))
+        bank.commit("pay", "WIRE-1", "", FIRM, wired="1000", invoices=["INV-A", "INV-B"])
+        bank.commit("pay", "WAIVER-1", "", FIRM, waived="300", invoice="INV-OLD")
+        bank.hire("ana", "approve")
+        bank("setPolicy", {"approval_above": "100"})
+        bank.enter("reverse", "WIRE-1", wait=0)
+        bank.enter("reverse", "WAIVER-1", wait=0)
+        bank.accept(stage.firm.ask_for("INV-C", "90"))
+        bank.enter("pay", "WIRE-2", "", FIRM, wired="290", invoices=["INV-C", "INV-OLD"], wait=0)
+        page = sign_in_at_the_bank(stage)
+        page.go("Approvals")
+        page.expect(r"the whole wire of \$1,000.00 for the loans INV-A, INV-B", "#approvals")
+        page.expect(r"the whole waiver of \$300.00 for the loan INV-OLD", "#approvals")
+        page.expect("It is for the loans INV-C, INV-OLD.", "#approvals")
+
+    @staged()
+    def test_SCREEN_6_a_box_of_a_clerks_roles_keeps_the_focus_once_it_is_ticked(
+            self, stage: Stage) -> None:
+        stage.start_all()
+        stage.bank.hire("zoe", "view")
+        page = sign_in_at_the_bank(stage)
+        page.go("Clerks")
+        page.expect("zoe", "#staff")
+        box = "#staff tr:last-child [value=enter]"
+        page.persist(lambda: page.find(box).send_keys(" ") or True, "zoe's box")
+        need(lambda: "enter" in stage.bank("listClerks")["clerks"][-1]["roles"], "the role")
+        stage.bank.hire("abel", "view")  # It shows once the list has been read again.
+        page.expect("abel", "#staff")
+        has_focus = page.driver.execute_script(
+            "return document.activeElement.matches(arguments[0])", box)
+        self.assertTrue(has_focus, "the next Tab starts at the first clerk of the list")
+
+    @staged()
     def test_PAGE_3_a_cancellation_names_the_clerk_who_made_it(self, stage: Stage) -> None:
         stage.start_all()
         bank = stage.bank
