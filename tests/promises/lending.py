@@ -39,6 +39,7 @@ class Lending:
         self.serials = itertools.count()
         self.today = datetime.now(UTC).date()
         self.give_up_at = math.inf
+        self.acceptors: set[tuple[str, str, int]] = set()  # A payment, and the store that took it.
         self.closed: dict[str, list[str]] = {office.party.name: [] for office in offices}
         self.repaying = [office.wallets[0] for office in self.borrowers]
         for wallet in self.repaying:
@@ -76,10 +77,13 @@ class Lending:
     def send(self, office: Office, order: Body) -> Any:
         """To any copy of the wallet. It gives the request's view once that is final."""
         wallet, operation = self.dice.choice(office.wallets), order["operation"]
+        store = wallet.name, len(wallet.ended_tokens)  # Each restore ends the tokens.
         if operation == "accept":
             code, view = wallet.ask("POST", "/v1/payments/accept?wait=2",
                                     {"ids": [order["ref"]], **order["details"]})
             view = view.get("requests", [view])[0]
+            if view.get("wire", {}).get("by") == "you":
+                self.acceptors.add((order["ref"], *store))
         elif office is not self.bank:
             code, view = wallet.ask("POST", "/v1/draw-and-pay?wait=2",
                                     {name: order[name] for name in order if name != "operation"})
@@ -87,7 +91,8 @@ class Lending:
         else:
             code, view = wallet.ask("POST", "/v1/requests?wait=2", order)
         status = "not_found" if "since it is awaiting" in str(view) else status_in(code, view)
-        if operation == "cancel" and "another store of this wallet accepted" in str(view):
+        is_its_own = (order["ref"], wallet.name, len(wallet.ended_tokens)) in self.acceptors
+        if "another store of this wallet accepted" in str(view) and not is_its_own:
             status = "may_be_wired"
             self.say_that_nobody_wired(wallet, order["ref"])
         self.tape.add(LoanCall(office.party.name, wallet.name, order, status, view))

@@ -27,6 +27,8 @@ std::string instruction(const Context& context, const Call& call, Wirer wirer,
   if (wirer == Wirer::unknown && !context.wallet.ready()) {
     return "Do not wire it yet. The wallet has restarted, so ask again once it reaches the ledger.";
   }
+  if (wirer == Wirer::unknown && !call.check_rights_hold())
+    return "Do not wire it yet. Your access changed while this call waited, so ask again.";
   if (wirer == Wirer::unknown && state.clerk != wallet::kUnknownClerk) {
     return fmt::format(
         "Do not wire it. A clerk called {} accepted it before the wallet was restored, so ask an "
@@ -48,9 +50,6 @@ std::string instruction(const Context& context, const Call& call, Wirer wirer,
         "Do not wire it. A clerk called {} accepted it and has since been removed, so ask an "
         "administrator whether it was wired.",
         state.clerk);
-  }
-  if (state.clerk == call.clerk.name) {
-    return "Do not wire it. You have been removed, and another clerk of your name accepted it.";
   }
   return fmt::format("Do not wire it. {} accepted it first, and wires it.",
                      state.clerk.empty() ? "A clerk of another copy of the wallet" : state.clerk);
@@ -173,7 +172,9 @@ Wirer who_wires(const Context& context, const Call& call, std::string_view clerk
     return Wirer::another;
   }
   if (may_have_changed_hands(context, clerk, entered_ms)) return Wirer::unknown;
-  if (clerk != call.clerk.name || !call.check_rights_hold()) return Wirer::another;
+  if (clerk != call.clerk.name) return Wirer::another;
+  // The caller may be an earlier clerk of that name, or the same one with a new token.
+  if (!call.check_rights_hold()) return Wirer::unknown;
   return call.has_fresh_books ? Wirer::you : Wirer::you_if_fresh;
 }
 

@@ -141,7 +141,12 @@ Result<> give(Hub& hub, const Call::Ptr& call, WireFile file) {
         [call, error = std::move(current.error())] { call->send_error(error); });
     return {};
   }
-  PLEDGER_TRY(call->check_may_resume());  // It may have waited for the mark.
+  // It may have waited for the mark. A 401 or a 403 would say that no file had been saved.
+  if (!call->check_may_resume()) {
+    return fail("catching_up",
+                "the file is saved, but your access changed while this call waited: send the call "
+                "again");
+  }
   if (file.stage == WireFile::Stage::unmarked)
     hub.files.put(file, std::exchange(file.stage, WireFile::Stage::given));
   const auto orders = orders_in(hub.context.wallet.store(), file);

@@ -200,7 +200,26 @@ TEST_F(WaitingCalls, AFileIsNotGivenToAClerkWhoLostTheRoleWhileItsMarkWasOut) {
   ASSERT_TRUE(alder.loop.run_until([&] { return has_left_a_trace("MONDAY"); }, 30s));
   impose(Sanction::demoted, Clerk(*staff().find("hub")));
   alder.loop.run_for(30s);
-  EXPECT_EQ(response->code(), "forbidden");
+  EXPECT_EQ(response->code(), "catching_up");
+  const auto again = [&] { return bank.call("hub", "POST /v1/wire-files", {{"ref", "MONDAY"}}); };
+  EXPECT_EQ(again().code(), "forbidden");
+  Clerk restored = *staff().find("hub");
+  restored.roles = {Role::settle};
+  ASSERT_TRUE(staff().update(restored));
+  EXPECT_EQ(again().json()["orders"].size(), 1);
+}
+
+TEST_F(WaitingCalls, AnAcceptorWhoGetsANewTokenIsToldToAskAgain) {
+  ASSERT_LT(bank.call("administrator", "DELETE /v1/hub").status, 300);
+  const json accept{{"operation", "accept"}, {"ref", ask("INV-7")}};
+  ASSERT_TRUE(staff().add({"ruth", {Role::enter}, "", hash_token("ruth")}));
+  const auto response =
+      alder.begin(TestService::request_by("ruth", "POST /v1/requests?wait=60", accept.dump()));
+  ASSERT_TRUE(alder.loop.run_until([&] { return has_left_a_trace("ruth"); }, 30s));
+  impose(Sanction::given_a_new_token, Clerk(*staff().find("ruth")));
+  ASSERT_TRUE(alder.loop.run_until([&] { return response->is_over; }, 30s));
+  EXPECT_EQ(response->json()["wire"]["by"], "unknown") << response->text;
+  EXPECT_EQ(alder.call("another", "POST /v1/requests", accept).json()["wire"]["by"], "you");
 }
 
 }  // namespace
