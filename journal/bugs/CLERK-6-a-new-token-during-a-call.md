@@ -11,6 +11,6 @@
 
 **Fix.** Such a call cannot know who is behind it, so it says neither yes nor no. The acceptor gets `unknown` and is told to ask again. The hub gets 503, and the same reference gives the file to whoever may have it.
 
-**Tests.** `WaitingCalls.AnAcceptorWhoGetsANewTokenIsToldToAskAgain`, and `AFileIsNotGivenToAClerkWhoLostTheRoleWhileItsMarkWasOut`. The second expected 403, and now expects 503, then 403 on the repeat, and then the file once the role is back.
+**Tests.** `WaitingCalls.AnAcceptorWhoGetsANewTokenIsToldToAskAgain`, and `AFileIsNotGivenToAClerkWhoLostTheRoleWhileItsMarkWasOut`. The second expected 403, and now expects 503, then 403 on the repeat, and then the file once the role is back. Both fail without the fix. The tester's two scripts demand 0.7's answers, `you` and the file, so they still fail. Those would go to a token that has just been ended, and the tester's notes propose the answers given here.
 
 **A third find stays as it is.** One call by an approver's tool, whose access token has fewer groups than her sign-in, takes `approve` from her open page. Since CLERK-1 the two are one clerk, and her roles follow the provider's newest token. That is how a provider's removal of a group reaches an open session, and a wallet cannot tell it from a token that merely lists less. The changelog has the upgrade step.
