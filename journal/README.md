@@ -28,6 +28,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [CREDIT-1: one wire was booked twice](bugs/CREDIT-1-one-wire-was-booked-twice.md) | Fixed in part |
 | [CREDIT-2: money that never came repaid a loan](bugs/CREDIT-2-money-that-never-came-repaid-a-loan.md) | Fixed in part |
 | [CREDIT-6: a statement in ISO-8859-15 was refused](bugs/CREDIT-6-a-statement-in-latin-9-was-refused.md) | Fixed in part |
+| [CREDIT-8: a corrected statement booked a wire twice](bugs/CREDIT-8-a-corrected-statement-booked-a-wire-twice.md) | Fixed in part |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
 | [GROUP-2: damage at one machine asked for a restore](bugs/GROUP-2-damage-at-one-machine-asked-for-a-restore.md) | Fixed in part |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
@@ -479,6 +480,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [CELL-20: a saved order of dates outranked a title that spelt out another](bugs/CELL-20-words-that-spell-out-an-order-of-dates.md) | Fixed |
 | [CHECK-3: the simulator never struck a growth of the validators](bugs/CHECK-3-a-growth-that-was-never-struck.md) | Fixed |
 | [CLERK-3, and page 5 of SCREEN-1: a removed clerk still acted](bugs/CLERK-3-a-removed-clerk-still-acted.md) | Fixed |
+| [CLERK-6: a new token during a call told the acceptor not to wire, and stranded a file of wires](bugs/CLERK-6-a-new-token-during-a-call.md) | Fixed |
 | [CLIENT-1: a restored wallet said that another copy's clerk wires](bugs/CLIENT-1-no-clerk-after-a-restore.md) | Fixed |
 | [CLIENT-2: the page followed an entry that a restore had lost for good](bugs/CLIENT-2-lost-entries-on-the-page.md) | Fixed |
 | [CLIENT-3: a pair's payment went ahead after its draw had failed](bugs/CLIENT-3-payment-after-a-failed-draw.md) | Fixed |
@@ -519,6 +521,12 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [CREDIT-3: a true credit was dropped as a repeat](bugs/CREDIT-3-a-true-credit-was-dropped.md) | Fixed |
 | [CREDIT-4: a credit was not one unit](bugs/CREDIT-4-a-credit-was-not-one-unit.md) | Fixed |
 | [CREDIT-5: a wire paid the wrong loans](bugs/CREDIT-5-a-wire-paid-the-wrong-loans.md) | Fixed |
+| [CREDIT-7: a late reversal did not stop its credit](bugs/CREDIT-7-a-late-reversal-did-not-stop-its-credit.md) | Fixed |
+| [CREDIT-9: strangers' entries held a credit](bugs/CREDIT-9-strangers-entries-held-a-credit.md) | Fixed |
+| [CREDIT-10: a batch that was reversed whole was booked](bugs/CREDIT-10-a-batch-that-was-reversed-whole-was-booked.md) | Fixed |
+| [CREDIT-11: a return less a charge repaid its loan](bugs/CREDIT-11-a-return-less-a-charge-repaid-its-loan.md) | Fixed |
+| [CREDIT-12: a restored wallet booked a returned payout](bugs/CREDIT-12-a-restored-wallet-booked-a-returned-payout.md) | Fixed |
+| [CREDIT-13: an instalment waits after the upgrade](bugs/CREDIT-13-an-instalment-waits-after-the-upgrade.md) | Fixed |
 | [DEBT-1: a second write-off booked nothing, and a credit was used before it came](bugs/DEBT-1-a-second-write-off-and-an-early-credit.md) | Fixed |
 | [DEBT-8: a new loan to another bank passed for a payback](bugs/DEBT-8-a-new-loan-to-a-bank-passed-for-a-payback.md) | Fixed |
 | [DISK-1: one failed read of a backup's copy stopped a sound wallet](bugs/DISK-1-a-failed-read-of-a-backup.md) | Fixed |
@@ -755,6 +763,11 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ORDER-1: a wired payment could be cancelled](bugs/ORDER-1-a-wired-payment-could-be-cancelled.md) | Fixed |
 | [ORDER-5: a payment was never wired, and nothing said so](bugs/ORDER-5-a-payment-was-never-wired.md) | Fixed |
 | [ORDER-6: clerks were told to wire what had been paid](bugs/ORDER-6-clerks-were-told-to-wire-again.md) | Fixed |
+| [ORDER-7: a waived loan was wired](bugs/ORDER-7-a-waived-loan-was-wired.md) | Fixed |
+| [ORDER-8: one rejection unsettled its whole batch](bugs/ORDER-8-one-rejection-unsettled-its-whole-batch.md) | Fixed |
+| [ORDER-9: a duplicate in an old report passed for a rejection](bugs/ORDER-9-a-duplicate-in-an-old-report-passed-for-a-rejection.md) | Fixed |
+| [ORDER-10: a stale finding let a copy cancel a wired payment](bugs/ORDER-10-a-stale-finding-let-a-copy-cancel.md) | Fixed |
+| [ORDER-11: an upgraded copy cancelled a wired payment](bugs/ORDER-11-an-upgraded-copy-cancelled-a-wired-payment.md) | Fixed |
 | [PAGE-1: an order to wire outlived its cancellation](bugs/PAGE-1-an-order-to-wire-outlived-its-cancellation.md) | Fixed |
 | [PAGE-2: Try again did something other than it showed](bugs/PAGE-2-try-again-did-other-than-it-showed.md) | Fixed |
 | [PAGE-3: an approver did not see all that she approved](bugs/PAGE-3-an-approver-did-not-see-all.md) | Fixed |
