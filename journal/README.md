@@ -29,6 +29,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [CREDIT-2: money that never came repaid a loan](bugs/CREDIT-2-money-that-never-came-repaid-a-loan.md) | Fixed in part |
 | [CREDIT-6: a statement in ISO-8859-15 was refused](bugs/CREDIT-6-a-statement-in-latin-9-was-refused.md) | Fixed in part |
 | [CREDIT-8: a corrected statement booked a wire twice](bugs/CREDIT-8-a-corrected-statement-booked-a-wire-twice.md) | Fixed in part |
+| [CREDIT-13: an instalment waits after the upgrade](bugs/CREDIT-13-an-instalment-waits-after-the-upgrade.md) | Open |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
 | [GROUP-2: damage at one machine asked for a restore](bugs/GROUP-2-damage-at-one-machine-asked-for-a-restore.md) | Fixed in part |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
@@ -526,7 +527,6 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [CREDIT-10: a batch that was reversed whole was booked](bugs/CREDIT-10-a-batch-that-was-reversed-whole-was-booked.md) | Fixed |
 | [CREDIT-11: a return less a charge repaid its loan](bugs/CREDIT-11-a-return-less-a-charge-repaid-its-loan.md) | Fixed |
 | [CREDIT-12: a restored wallet booked a returned payout](bugs/CREDIT-12-a-restored-wallet-booked-a-returned-payout.md) | Fixed |
-| [CREDIT-13: an instalment waits after the upgrade](bugs/CREDIT-13-an-instalment-waits-after-the-upgrade.md) | Fixed |
 | [DEBT-1: a second write-off booked nothing, and a credit was used before it came](bugs/DEBT-1-a-second-write-off-and-an-early-credit.md) | Fixed |
 | [DEBT-8: a new loan to another bank passed for a payback](bugs/DEBT-8-a-new-loan-to-a-bank-passed-for-a-payback.md) | Fixed |
 | [DISK-1: one failed read of a backup's copy stopped a sound wallet](bugs/DISK-1-a-failed-read-of-a-backup.md) | Fixed |
