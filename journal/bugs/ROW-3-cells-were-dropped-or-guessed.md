@@ -13,3 +13,4 @@
 
 **Tests.** `CellsThatDecideMoney.*`, and `test_a_preview_names_a_saved_order_of_dates_and_counts_every_overdue_row` in `tests/browser/as_stated_test.py`.
 `DueDates.ASavedOrderEndsOnceAFileContradictsIt` expected the second order to be used unasked, which is this bug. It now expects the question, and the same date.
+It also shows that the second order replaced the first: "26/08" then asks nothing, and "08/26" asks.

@@ -54,6 +54,19 @@ std::string flaw_of_heading(const Detail& detail, const std::string& heading) {
                      in_quotes(heading));
 }
 
+bool is_a_footer(std::string_view cell) {
+  static const RE2 kFooter(
+      R"(page \d{1,3} ?(?:of|/) ?\d{1,3}|page \d\d?|\d+ (?:row|record|line)s?|)"
+      R"((?:printed|generated|exported):? .*)");
+  return RE2::FullMatch(fold(cell), kFooter);
+}
+
+// As "Treasury desk on floor 4" and "Invoice 12" have, and "INV 12" and "Invoice-12" do not.
+bool has_a_word_apart(std::string_view cell) {
+  static const RE2 kWord(R"(\pL{4,}[:,.]? +\S|\S +\pL{4,})");
+  return RE2::PartialMatch(cell, kWord);
+}
+
 std::string days_in(const std::string& text) {
   static const RE2 kDays(R"((?i)(\d+)(?:[.,]00?)?(?: ?days)?)");  // Three zeros could be thousands.
   std::string days;
@@ -200,15 +213,32 @@ bool DetailColumns::takes(const Line& line, size_t column) const {
   });
 }
 
-std::optional<size_t> DetailColumns::adds_to(const Line& line, const Record& record) const {
+std::optional<size_t> DetailColumns::adds_to(const Line& line, const Record& record) {
   for (const Found& column : columns_) {
     const std::string_view cell = record.cell(column.place).substr(0, kMaxReadCellBytes);
     const Detail::Kind kind = column.detail->kind;
-    const bool has_one = kind == Detail::money ? is_a_number(cell) && !is_nil(cell)
-                                               : kind == Detail::text && has_digit(cell);
-    if (has_one && (column.detail->uses & rules_.uses_of(line)) != 0) return column.place;
+    const bool has_one = kind == Detail::money
+                             ? is_a_number(cell) && !is_nil(cell)
+                             : kind == Detail::text && has_digit(cell) && !is_a_footer(cell);
+    if (!has_one || (column.detail->uses & rules_.uses_of(line)) == 0) continue;
+    if (kind == Detail::money || !has_a_word_apart(cell)) return column.place;
+    doubt_words(column.place, record, line);
   }
   return std::nullopt;
+}
+
+void DetailColumns::doubt_words(size_t place, const Record& record, const Line& above) {
+  const std::string_view cell = record.cell(place).substr(0, kMaxReadCellBytes);
+  doubts_.raise(topic_of("words under a detail", layout_.key_of(place), pattern_of(cell)), [&] {
+    return Doubt{
+        .fact = fmt::format("Row {} has {} under {}, but is no request", record.row,
+                            in_quotes(cell), layout_.name_of(place)),
+        .question = fmt::format("Is that only a remark? If it names a loan, move it into "
+                                "the cell of row {} instead, with semicolons between loans.",
+                                above.number),
+        .choices = {kYes},
+        .is_of_file = true};
+  });
 }
 
 bool DetailColumns::knows(const Line& line, size_t column) const {

@@ -23,8 +23,9 @@ class DetailColumns {
   // Gives the line its cells. It takes the lines that have no flaw so far, in order.
   void look_at(const Record& record, Line& line);
   bool takes(const Line& line, size_t column) const;
-  // A column in which the record has a loan or a sum that the line would take as its own.
-  std::optional<size_t> adds_to(const Line& line, const Record& record) const;
+  // A column in which the record has a loan or a sum that the line would take as its own. A
+  // report's usual footers are none, and other words with a number become a doubt.
+  std::optional<size_t> adds_to(const Line& line, const Record& record);
   // Whether the line's cell is read, or is known to be of no account.
   bool knows(const Line& line, size_t column) const;
 
@@ -61,6 +62,7 @@ class DetailColumns {
 
   void find(const Detail& detail);
   void doubt_unread(const Detail& detail, size_t place, std::string_view cell, const Verb* verb);
+  void doubt_words(size_t place, const Record& record, const Line& above);
   void doubt_sums(const Found& column, std::vector<Line>& lines);
   void doubt_rival(const Found& best, const Found& rival, std::vector<Line>& lines);
   void doubt_splits(const Found& column, std::vector<Line>& lines);

@@ -147,7 +147,7 @@ Result<> Doubts::take(const Confirmation& confirmation, std::span<const size_t> 
   return {};
 }
 
-void Doubts::save_what_follows(Answers& answers) {
+void Doubts::save_what_follows(const std::vector<Line>& lines, Answers& answers) {
   for (const Entry& entry : doubts_) {
     if (entry.answer.empty()) continue;
     if (entry.doubt.asks_for_unit) answers.erase(entry.topic);
@@ -155,6 +155,12 @@ void Doubts::save_what_follows(Answers& answers) {
     for (const Topic topic : entry.other_topics) answers[topic] = entry.answer;
   }
   answers.merge(remembered_);
+  for (const auto& [topic, row] : of_entered_rows_) {
+    const auto line = std::ranges::lower_bound(lines, row, {}, &Line::number);
+    const bool is_entered = line != lines.end() && line->number == row && line->flaw.empty() &&
+                            reason_to_skip(*line) == nullptr;
+    if (is_entered) answers.try_emplace(topic, kEnter);
+  }
 }
 
 Result<> Doubts::settle(const std::vector<Line>& lines, const Confirmation& confirmation,
@@ -201,7 +207,7 @@ Result<> Doubts::settle(const std::vector<Line>& lines, const Confirmation& conf
   }
   remember(topic_of_reply(confirmation));
   remember(of_this_file(topic_of_reply(confirmation)));
-  save_what_follows(profile.answers);
+  save_what_follows(lines, profile.answers);
   open = {};
   return {};
 }

@@ -81,9 +81,12 @@ class Doubts {
   }
   // Fails with `columns_unclear` once there are so many that reading on would only fill the memory.
   Result<> check_room() const;
-  // The profile gains the answer unasked, if a clerk confirms this file. Returns whether it is new.
-  bool remember(Topic topic, const char* answer = kYes) {
-    return remembered_.insert_or_assign(topic, answer).second;
+  // The profile gains the answer unasked, if a clerk confirms this file.
+  void remember(Topic topic, const char* answer = kYes) { remembered_[topic] = answer; }
+  // The same for kEnter, but only if the row is not skipped, since nobody is asked about one that
+  // is.
+  void remember_if_entered(Topic topic, const Line& line) {
+    of_entered_rows_.emplace_back(topic, line.number);
   }
   // The file contradicts the saved answer, so the profile loses it.
   void forget(Topic topic) { forgotten_.push_back(topic); }
@@ -115,12 +118,13 @@ class Doubts {
   std::map<size_t, std::vector<uint32_t>> still_open(const std::vector<Line>& lines) const;
   Result<> take(const Confirmation& confirmation, std::span<const size_t> asked,
                 Answers& answers) const;
-  void save_what_follows(Answers& answers);
+  void save_what_follows(const std::vector<Line>& lines, Answers& answers);
 
   ByteView file_;
   mutable std::optional<uint64_t> hash_of_file_;
   std::vector<Entry> doubts_;
   Answers remembered_;
+  std::vector<std::pair<Topic, uint32_t>> of_entered_rows_;
   std::vector<Topic> forgotten_;
   absl::flat_hash_map<Topic, DoubtId> ids_;
 };

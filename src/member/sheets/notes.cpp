@@ -162,6 +162,11 @@ void Notes::look_at_heading(size_t column) {
       units_.doubt({topic, "A column is headed " + in_quotes(heading), false, heading});
     return;
   }
+  static const RE2 kDollars(R"(usd|\$|dollar)");
+  if (RE2::PartialMatch(fold(heading), kDollars) && !says_a_multiple_of_dollars(fold(heading)) &&
+      !may_name_a_multiple(heading)) {
+    units_.doubt_dollars("The amounts' heading", heading);
+  }
   if (unknown_words_in(heading).empty()) return;
   if (words_in(heading).size() == 1 && !may_give_a_unit(heading)) return;
   units_.doubt(

@@ -152,6 +152,7 @@ Result<> account_for(const Grid& grid, bool is_guessed, const ReadOptions& optio
   doubt_repeats(table.lines, layout, doubts);
   traits.doubt_odd_lines(table.lines);
   details.doubt(table.lines);
+  units.doubt_signs(table.lines);
   units.doubt_layout(table.lines);
   const std::optional<DoubtId> lasting = ask_to_keep_operation(layout, doubts);
   Profile& profile = reading.profile = layout.known;

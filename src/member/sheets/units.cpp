@@ -1,6 +1,7 @@
 #include "sheets/units.h"
 
 #include <fmt/format.h>
+#include <re2/re2.h>
 
 #include <algorithm>
 
@@ -22,6 +23,8 @@ bool are_about_the_same(const std::vector<std::string>& one,
   return std::max(one.size(), other.size()) - shared.size() <=
          std::max<size_t>(1, shared.size() / kSharedForEachChange);
 }
+
+Topic topic_of_own_unit() { return topic_of("own unit", ""); }
 
 Topic topic_of_unit_read_for(Topic words) {
   return topic_of("read in", std::to_string(uint64_t(words)));
@@ -47,10 +50,12 @@ bool is_another_unit(const std::string& answer) {
 }
 
 std::optional<Unit> other_unit_of(std::span<const Profile> profiles,
-                                  const std::vector<std::string>& keys) {
+                                  const std::vector<std::string>& keys, bool or_renamed) {
   const std::vector<std::string> headings = headings_of_profile(keys);
   for (const Profile& profile : profiles) {
-    if (!are_about_the_same(profile.headings, headings)) continue;
+    const bool counts = or_renamed || std::ranges::includes(profile.headings, headings) ||
+                        std::ranges::includes(headings, profile.headings);
+    if (!counts || !are_about_the_same(profile.headings, headings)) continue;
     for (const auto& [topic, answer] : profile.answers) {
       if (is_another_unit(answer)) return unit_named(answer);
     }
@@ -62,8 +67,12 @@ Units::Units(const Layout& layout, const ReadOptions& options, Doubts& doubts)
     : layout_(layout),
       options_(options),
       doubts_(doubts),
-      earlier_(other_unit_of(options.profiles, layout.keys)),
-      given_(options.unit) {}
+      earlier_(other_unit_of(options.profiles, layout.keys, false)),
+      given_(options.unit) {
+  if (earlier_ || layout.known.answers.contains(topic_of_own_unit())) return;
+  earlier_ = other_unit_of(options.profiles, layout.keys);
+  is_earlier_borrowed_ = earlier_.has_value();
+}
 
 std::optional<Unit> Units::unit_read_for(Topic words) const {
   for (const Topic topic : {topic_of_unit_read_for(words), words}) {
@@ -148,10 +157,31 @@ DoubtId Units::doubt_cell(size_t column, std::string_view cell) {
   return id;
 }
 
+bool Units::is_another_stated() const {
+  return options_.unit.value_or(Unit::dollars) != Unit::dollars && !options_.unit_is_tried;
+}
+
 void Units::doubt_dollars(const std::string& where, std::string_view text) {
-  if (options_.unit.value_or(Unit::dollars) == Unit::dollars || options_.unit_is_tried) return;
+  if (!is_another_stated()) return;
   ask_to_read_anyway(topic_of("dollars against", name_of(*options_.unit), pattern_of(text)),
                      {.fact = fmt::format("{} says {}", where, in_quotes(text))});
+}
+
+void Units::doubt_signs(const std::vector<Line>& lines) {
+  if (!is_another_stated()) return;
+  static const RE2 kSign(R"((?i)(usd|[$＄]|dollars?))");
+  std::set<std::string> signs;
+  const auto look_at = [&](const Line& line, const std::string& sum) {
+    std::string sign;
+    if (RE2::PartialMatch(sum, kSign, &sign) && signs.insert(sign).second)
+      doubt_dollars(fmt::format("A sum in row {}", line.number), sign);
+  };
+  for (const Line& line : lines) {
+    look_at(line, line.amount);
+    for (const DetailCell& cell : line.details) {
+      if (cell.detail->kind == Detail::money) look_at(line, cell.text);
+    }
+  }
 }
 
 void Units::doubt_layout(const std::vector<Line>& lines) {
@@ -160,14 +190,19 @@ void Units::doubt_layout(const std::vector<Line>& lines) {
     given_ = unit_in_reply(options_.confirmation);
     return;
   }
-  of_file_.insert(doubts_.raise(doubts_.of_this_file(topic_of("unit", "")), [&] {
-    return Doubt{
-        .fact = fmt::format("A file with these headings was once in {}", name_of(*earlier_)),
-        .question = "What do the amounts of this one count?",
-        .choices = {kUnitNames.begin(), kUnitNames.end()},
-        .is_of_file = true,
-        .asks_for_unit = true};
-  }));
+  of_layout_ = doubts_.raise(doubts_.of_this_file(topic_of("unit", "")), [&] {
+    return Doubt{.fact = fmt::format("A file with {}these headings was once in {}",
+                                     is_earlier_borrowed_ ? "nearly " : "", name_of(*earlier_)),
+                 .question = fmt::format(
+                     "What do the amounts of this one count?{}",
+                     is_earlier_borrowed_
+                         ? " An answer of dollars holds for later files with its headings too."
+                         : ""),
+                 .choices = {kUnitNames.begin(), kUnitNames.end()},
+                 .is_of_file = true,
+                 .asks_for_unit = true};
+  });
+  of_file_.insert(*of_layout_);
 }
 
 Result<Unit> Units::unit_in_answers(const std::vector<Line>& lines) const {
@@ -217,8 +252,12 @@ Result<Unit> Units::settle(const std::vector<Line>& lines, Profile& profile) con
   PLEDGER_TRY(unit);
   // Such cells may differ only where a clerk has said of each that it means dollars.
   if (*unit != Unit::dollars || earlier_) PLEDGER_TRY(check_all_rows_agree(lines));
-  const std::optional<Unit> other = *unit != Unit::dollars ? *unit : earlier_;
-  if (other) profile.answers[topic_of("other unit", "")] = name_of(*other);
+  if (*unit != Unit::dollars || (earlier_ && !is_earlier_borrowed_)) {
+    profile.answers[topic_of("other unit", "")] =
+        name_of(*unit != Unit::dollars ? *unit : *earlier_);
+  } else if (of_layout_) {
+    profile.answers[topic_of_own_unit()] = name_of(Unit::dollars);
+  }
   for (const auto& [words, id] : naming_a_unit_) {
     const auto has_it = [id = id](const Line& line) { return std::ranges::count(line.doubts, id); };
     if (!of_cells_.contains(id) || std::ranges::any_of(lines, has_it))

@@ -129,11 +129,18 @@ void Values::look_at_remark(size_t column, std::string_view cell, Line& line) {
   constexpr size_t kMostAnswers = 500;  // Free text must not crowd a profile's other answers out.
   Seen& seen = columns_[column];
   const Answers& saved = layout_.known.answers;
-  const Topic topic = topic_of("remark", layout_.key_of(column), pattern_of(cell));
-  const auto answer = saved.find(topic);
+  const std::string pattern = pattern_of(cell);
+  // Release 0.7 saved `enter` for remarks that no question showed, so only its skips hold.
+  Topic topic = topic_of("remark", layout_.key_of(column), pattern);
+  auto answer = saved.find(topic);
+  if (answer == saved.end() || answer->second != kSkip) {
+    topic = topic_of("seen remark", layout_.key_of(column), pattern);
+    answer = saved.find(topic);
+  }
   const bool is_new = answer == saved.end();
-  if (is_new && saved.size() < kMostAnswers && seen.remarks_remembered < kMostRemembered)
-    seen.remarks_remembered += doubts_.remember(topic, kEnter) ? 1 : 0;
+  if (is_new && saved.size() < kMostAnswers && seen.remarks_remembered.size() < kMostRemembered)
+    seen.remarks_remembered.insert(topic);
+  if (seen.remarks_remembered.contains(topic)) doubts_.remember_if_entered(topic, line);
   if (!is_new && answer->second != kSkip) return;
   if (is_new) {
     if (!seen.all_new_remarks) {

@@ -44,7 +44,7 @@ class Values {
     std::set<DoubtId> new_remarks;
     std::optional<DoubtId> all_new_remarks;  // It stands in for those, if they are too many.
     std::vector<std::string> first_new_remarks;
-    size_t remarks_remembered = 0;
+    std::set<Topic> remarks_remembered;
     size_t rows = 0;
     size_t kinds = 0;  // Cells such as "Invoice", so that its other values may be kinds too.
     int firms_less_others = 0;

@@ -313,6 +313,8 @@ TEST(DueDates, ASavedOrderEndsOnceAFileContradictsIt) {
   EXPECT_THAT(insisted_on(file("25/03", "03/06"), known), HasSubstr("day-first"));
   EXPECT_THAT(insisted_on(file("21/02", "23/03"), known), HasSubstr("day-first"));
   const ReadOptions turned = having_entered(file("25/03", "03/06"), "day-first", known);
+  EXPECT_EQ(asked(file("01/03", "26/08"), turned), "");
+  EXPECT_THAT(insisted_on(file("01/03", "08/26"), turned), HasSubstr("month-first"));
   const std::string unclear = file("01/03", "03/06");
   EXPECT_THAT(insisted_on(unclear, turned), HasSubstr("two orders of dates"));
   EXPECT_THAT(details_in(unclear, answering({"day-first"}, unclear, turned)),

@@ -116,7 +116,8 @@ TEST(Profiles, LinesOfOneInvoiceCountOnceOnlyIfEachHasTheWholeAmount) {
   const std::string top = "Ref,Type,Amount,Description\nA-1,draw,5,Cloth\n";
   const ReadOptions known = after({}, top + "A-1,draw,5,Freight");
   EXPECT_THAT(read(top + "A-1,draw,5,Tea", known), ElementsAre("draw A-1 5.00"));
-  EXPECT_THAT(failure(top + "A-1,draw,6,Freight", known).bad_rows,
+  const std::string parts = top + "A-1,draw,6,Freight";
+  EXPECT_THAT(failure(parts, answering({kEnter}, parts, known)).bad_rows,
               ElementsAre(is_bad(3, "repeats")));
 }
 
