@@ -11,3 +11,4 @@
 **Cost.** A report in thousands that writes "$" in its cells asks once for each layout. A workbook's cell whose dollar sign is only its number format is not looked at.
 
 **Test.** `StatedUnits.DoNotOutrankDollarsInTheAmountsOrTheirHeading`. A first try with the words of titles missed "Amount_USD".
+`saved_answers_test.py` read "$125.00" as cents, and now expects this question first.

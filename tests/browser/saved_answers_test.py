@@ -55,8 +55,9 @@ class SavedAnswersTest(ClerkCase):
         # Its title was last read in dollars, so another unit needs the clerk's word on that.
         asked = self.api().refusal("previewImport", file.read_bytes(), unit="cents")
         self.assertIn("another unit than cents", asked["questions"][0]["text"])
-        self.assertIn("in cents", self.command("import", file, "--unit=cents", "--answers=1=yes",
-                                               "--confirm", asked["confirm"]))
+        self.assertIn('A sum in row 3 says "$"', asked["questions"][1]["text"])
+        self.assertIn("in cents", self.command("import", file, "--unit=cents", "--confirm",
+                                               asked["confirm"], "--answers=1=yes,2=yes"))
         self.assertEqual(self.balances()["drawn"], "17049.45")
 
     def test_a_unit_in_a_column_can_be_chosen(self) -> None:
