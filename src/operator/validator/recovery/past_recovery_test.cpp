@@ -1,6 +1,8 @@
 // Validators that come to a ledger which has had a recovery.
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "ledger/old_disks.h"
 #include "ledger/sample.h"
 #include "validator/epoch_link.h"
@@ -25,13 +27,17 @@ Result<RecoveryAct> draft_among(Story& story, ValidatorId voters, const Inquiry&
   return act.map([&](const RecoveryAct& draft) { return enacted(cluster, draft); });
 }
 
-[[nodiscard]] bool install(Story& story, const RecoveryAct& act, const ledger::ValidatorIds& ids) {
+[[nodiscard]] bool start_on(Story& story, const RecoveryAct& act, const ledger::ValidatorIds& ids) {
   for (const ValidatorId id : ids) {
     if (story.cluster.is_up(id)) continue;
     if (!install_at(story.cluster, id, act)) return false;
     story.cluster.start(id);
   }
-  return story.settle(2min);
+  return true;
+}
+
+[[nodiscard]] bool install(Story& story, const RecoveryAct& act, const ledger::ValidatorIds& ids) {
+  return start_on(story, act, ids) && story.settle(2min);
 }
 
 [[nodiscard]] bool recover(Story& story) {
@@ -120,12 +126,24 @@ TEST(ReturningValidators, VoteAgainJustAsTheActSays) {
     EXPECT_THAT(words_of(story, act),
                 HasSubstr(may_all_vote ? "These vote again" : "the banks have removed 1 of them"));
     ASSERT_TRUE(install(story, act, act.link().update.voters));
-    std::ignore = install(story, act, act.link().update.members);
+    ASSERT_TRUE(story.fill_seals(0, 1));
+    ASSERT_TRUE(start_on(story, act, act.link().update.members));
+    story.loop.run_for(2min);
     if (!may_all_vote) {
       ASSERT_TRUE(order(story, {{.remove = {"validator-6"}}}));
     }
-    const auto voters = [&] { return story.status(0).validators->voters().size(); };
-    EXPECT_TRUE(story.loop.run_until([&] { return voters() == (may_all_vote ? 7 : 6); }, 1min));
+    const ValidatorId voters = may_all_vote ? 7 : 6;
+    const auto is_settled = [&] {
+      return std::ranges::all_of(std::views::iota(ValidatorId{0}, voters), [&](ValidatorId id) {
+        const Status status = story.status(id);
+        return status.ready && !status.change && status.validators->voters().size() == voters;
+      });
+    };
+    ASSERT_TRUE(story.loop.run_until(is_settled, 1min));
+    if (!may_all_vote) story.cluster.kill(6);
+    ASSERT_TRUE(story.settle(1min));
+    EXPECT_EQ(story.status(story.leader()).may_fail(), may_all_vote ? 3 : 2);
+    for (ValidatorId id = 0; id < voters; ++id) EXPECT_TRUE(story.fill_seals(id, 1)) << id;
   }
 }
 
