@@ -11,6 +11,8 @@ from local_cluster import eventually, pledger
 from local_host import LocalHost, order
 from local_host_group import Clerk, lose_store, store_of, through
 
+HISTORY_PAGE = 2 * 4096  # The first, which follows the schema's and the first of the rows.
+
 
 def clerks_of(client: Client) -> set[str]:
     return {clerk["name"] for clerk in client("listClerks")["clerks"]}
@@ -114,6 +116,25 @@ class LastMachine(GroupCase):
         last.operate("restore", "mill")
         last.operate("reset-admin", "mill", "--out", last.home / "mill-alone.toml")
         self.assertEqual(clerks_of(Clerk(last.home / "mill-alone.toml")), {"admin", "ann"})
+
+
+class LastMachineWithDamage(GroupCase):
+    def test_going_alone_names_a_store_whose_damage_no_start_would_meet(self) -> None:
+        client = self.new_member("mill")
+        client("addClerk", {"name": "ann", "roles": []})
+        last = self.host = self.group.leader()
+        self.await_no_lag()
+        self.group.close()
+        self.group.start()  # So no machine needs its log for that store.
+        self.group.close()
+        with store_of(last, "mill").open("r+b") as store:
+            store.seek(HISTORY_PAGE + 1000)
+            store.write(bytes(100))
+
+        said = pledger("host", "group", "go-alone", "--accept-loss",
+                       "--config", last.folder / "host.toml").stderr
+        self.assertIn("pledger host restore mill", said)
+        self.assertNotIn("founder", said)
 
 
 if __name__ == "__main__":

@@ -18,7 +18,7 @@ constexpr const char* kStoreHasNoFile = "store_has_no_file";
 Result<> check_room(StoreFiles& files, store::FileSystem& folder) {
   const Result<uint64_t> size = files.store_bytes();
   if (size.value_or(0) == 0)
-    return fail(kStoreHasNoFile, size ? "its file is empty" : size.error().message);
+    return fail(kStoreHasNoFile, size ? "its file is missing or empty" : size.error().message);
   const Result<uint64_t> free = folder.free_bytes();
   PLEDGER_TRY(free);
   const uint64_t needed = *size + *size / 8 + kSpareBytes;

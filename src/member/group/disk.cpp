@@ -1,6 +1,7 @@
 #include "group/disk.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "base/parallel.h"
 #include "group/kept_batches.h"
@@ -122,7 +123,14 @@ Result<> apply_to_side_stores(Disk& disk, wallet::Storage& main, const GroupId& 
   for_each_index(changed.size(), 0, [&](size_t index) {
     results[index] = apply_tail(disk, group, key, changed[index]);
   });
-  for (const Result<>& result : results) PLEDGER_TRY(result);
+  for (size_t index = 0; index < changed.size(); ++index) {
+    if (results[index]) continue;
+    const std::string& cause = results[index].error().message;
+    if (lacks_room(disk.folder()))
+      return fail(store::kDiskFull, "the disk is nearly full, so give it room: " + cause);
+    spdlog::error("store {:016x} goes without its last changes: {}", changed[index].record.store,
+                  cause);
+  }
   return {};
 }
 
@@ -130,6 +138,16 @@ Result<> apply_to_side_stores(Disk& disk, wallet::Storage& main, const GroupId& 
 
 std::string copy_to_give(StoreId store) { return name_with(kCopyToGive, store); }
 std::string copy_taken(StoreId store) { return name_with(kCopyTaken, store); }
+
+// The seed has opened the member's file by now, so a wrong key can only be a bad first page.
+bool is_damage(const Error& error) {
+  return error.code == "wrong_key" || error.message == wallet::damaged_store().message;
+}
+
+bool lacks_room(store::FileSystem& folder) {
+  constexpr uint64_t kLeastFreeBytes = 64 << 20;
+  return folder.free_bytes().value_or(kLeastFreeBytes) < kLeastFreeBytes;
+}
 
 Result<std::vector<SideRecord>> load_side_records(wallet::Storage& main) {
   auto addresses = main.list(kAddresses, {});

@@ -36,7 +36,7 @@ class StoreFiles {
   virtual Result<std::shared_ptr<wallet::Storage>> open_store() = 0;
   // For a store that is closed for damage. Fails, and sets nothing aside, unless it reads whole.
   virtual Result<std::shared_ptr<wallet::Storage>> open_store_if_whole() = 0;
-  // How large a copy of the store would be.
+  // How large a copy of the store would be, or 0 if it is missing. A failure shows nothing.
   virtual Result<uint64_t> store_bytes() = 0;
   // Writes the copy to give, encrypted, while `storage` is in use.
   virtual Result<> write_copy(wallet::Storage& storage) = 0;
@@ -62,6 +62,11 @@ class Disk : public StoreFiles {
   // The same for those that ended while this member was away, of which it may have no record.
   virtual Result<> set_aside_all_but(std::span<const SideRecord> records) = 0;
 };
+
+// Whether the error shows that a store's bytes are wrong, which a failed read or write does not.
+bool is_damage(const Error& error);
+// Whether a write that has just failed may have done so for want of room.
+bool lacks_room(store::FileSystem& folder);
 
 Result<std::vector<SideRecord>> load_side_records(wallet::Storage& main);
 
@@ -97,8 +102,9 @@ Result<> found_store(wallet::Storage& storage, const GroupId& group,
 Result<> found_log(store::FileSystem& folder, const GroupId& group);
 
 // For a member that goes on alone. It applies every whole batch in the log, since one that this
-// member never saw commit may have committed all the same. A side store that is damaged, or is
-// behind the log, stays as it is.
+// member never saw commit may have committed all the same. A side store that is damaged, is
+// behind the log or cannot be written stays behind. A full disk fails the whole, since another try
+// with room loses nothing.
 Result<Applied> apply_whole_log(Disk& disk, wallet::Storage& storage, const GroupId& group,
                                 const crypto::Key& key);
 

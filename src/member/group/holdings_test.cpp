@@ -34,6 +34,29 @@ class Holdings : public ManyStores {
     return sequence;
   }
 
+  // Every member meets a failed read of the store, which is sound.
+  void fail_reads_everywhere() {
+    const NodeId first = leader();
+    EXPECT_TRUE(append(first, kStore));
+    loop.run_for(1s);
+    for (Machine& machine : machines) {
+      machine.disk->fail_checks_with(wallet::unreadable_store());
+      machine.disk->sides().at(kStore)->fail_read_in_next_sync();
+    }
+    (void)append(first, kStore);
+    loop.run_for(500ms);
+  }
+
+  void expect_a_wait_until_the_disks_work() {
+    for (int second = 0; second < 20; ++second) {
+      loop.run_for(1s);
+      ASSERT_STRNE(await(leader(), kStore, {}).error().code.c_str(), kStoreIsLost);
+    }
+    EXPECT_EQ(may_fail(leader()), 0);
+    for (Machine& machine : machines) machine.disk->let_damage_pass();
+    expect_all_equal_and_whole();
+  }
+
   NodeId may_fail(NodeId id) {
     return machines[id].replica->may_fail(machines[id].replica->status());
   }
@@ -98,6 +121,25 @@ TEST_F(Holdings, AStoreThatOneMemberMerelyCannotWriteIsNotLost) {
   }
 }
 
+TEST_F(Holdings, AnUnreadableStoreIsNotLostWhenItsCheckFailsForAnotherCause) {
+  fail_reads_everywhere();
+  for (Machine& machine : machines) machine.disk->fail_checks_with({"storage", "cannot sync"});
+  expect_a_wait_until_the_disks_work();
+}
+
+TEST_F(Holdings, AStoreThatCannotBeMeasuredIsNotMissing) {
+  fail_reads_everywhere();
+  for (Machine& machine : machines) machine.disk->fail_to_measure();
+  expect_a_wait_until_the_disks_work();
+}
+
+TEST_F(Holdings, AnUnreadableStoreIsLostOnceItsChecksFindDamage) {
+  fail_reads_everywhere();
+  for (Machine& machine : machines) machine.disk->fail_checks_with(wallet::damaged_store());
+  loop.run_for(20s);
+  EXPECT_EQ(await(leader(), kStore, {}).error().code, kStoreIsLost);
+}
+
 TEST_F(Holdings, AStoreThatNoMemberCouldWriteOutlastsARestartOfAllThree) {
   confirmed[kStore].push_back(write_what_no_member_can());
   for (NodeId id = 0; id < kMembers; ++id) {
@@ -119,6 +161,21 @@ TEST_F(Holdings, ASurvivorGivesAStoreWhatItCouldNotWrite) {
   disk.sides().at(kStore)->set_full(false);
   ASSERT_TRUE(apply_whole_log(disk, disk.storage(), {}, key));
   EXPECT_EQ(sequences(0, kStore), confirmed[kStore]);
+}
+
+TEST_F(Holdings, ASurvivorGoesOnWithoutAStoreThatItStillCannotWrite) {
+  write_what_no_member_can();
+  cut_power(0);
+  MemoryDisk& disk = *machines[0].disk;
+  disk.sides().at(kStore)->set_full(true);
+  ASSERT_TRUE(apply_whole_log(disk, disk.storage(), {}, key));
+  const std::vector<SideRecord> records = load_side_records(disk.storage()).value();
+  ASSERT_EQ(records.size(), kStores);
+  for (const SideRecord& record : records) {
+    const order::Index reached = Applied::load(*disk.sides().at(record.store), {})->point.index;
+    EXPECT_EQ(reached < record.last, record.store == kStore) << record.store;
+    EXPECT_EQ(sequences(0, record.store), confirmed[record.store]);
+  }
 }
 
 }  // namespace

@@ -18,7 +18,6 @@ constexpr size_t kSideBytesAtOnce = 4 << 20;  // Passed by one batch at most.
 constexpr size_t kMostBacklogBytes = 512 << 20;
 // No wallet runs on a store that the leader lacks, so the leader never needs more than a few.
 constexpr size_t kMostKeptFiles = 64;
-constexpr uint64_t kLeastFreeBytes = 64 << 20;
 
 }  // namespace
 
@@ -235,8 +234,7 @@ void SideStores::run(Side& side, Work work, Done done) {
                     &folder = parts_.disk.folder()]() mutable {
     auto result = (*work)();
     work.reset();
-    if (!result && folder.free_bytes().value_or(kLeastFreeBytes) < kLeastFreeBytes)
-      result = fail(store::kDiskFull, result.error().message);
+    if (!result && lacks_room(folder)) result = fail(store::kDiskFull, result.error().message);
     return result;
   };
   auto finish = [this, &side, done = std::move(done)](auto result) mutable {
@@ -270,7 +268,9 @@ void SideStores::open(Side& side) {
                needed = side.needed]() mutable -> Result<Opened> {
     old.reset();
     if (adopts) PLEDGER_TRY(files->adopt_copy());
-    if (needed > 0 && files->store_bytes().value_or(0) == 0) return Opened{nullptr, {group}};
+    const Result<uint64_t> bytes = files->store_bytes();
+    PLEDGER_TRY(bytes);
+    if (needed > 0 && *bytes == 0) return Opened{nullptr, {group}};
     const auto storage =
         trouble == Trouble::damaged && !adopts ? files->open_store_if_whole() : files->open_store();
     PLEDGER_TRY(storage);
@@ -380,8 +380,12 @@ void SideStores::set_trouble(Side& side, Trouble trouble, const Error& cause) {
   side.pause = is_full ? kFirstRetry : side.pause;
   if (is_lacked) side.pause = std::clamp(2 * side.pause, kFirstRetry, kLongestRetry);
   side.retry_at = parts_.loop.now() + side.pause;
-  side.may_be_sound =
-      trouble == Trouble::failed || cause.message == wallet::unreadable_store().message;
+  // A retry that fails before it has judged the pages leaves the verdict as it was.
+  if (trouble != Trouble::damaged) {
+    side.may_be_sound = trouble != Trouble::behind;
+  } else if (is_damage(cause) || cause.message == wallet::unreadable_store().message) {
+    side.may_be_sound = !is_damage(cause);
+  }
   if (trouble == before) return;
   if (is_lacked && trouble != Trouble::behind)
     spdlog::error("store {:016x} cannot be used, so a copy is fetched: {}", store, cause.message);

@@ -119,7 +119,7 @@ class SideStores {
     size_t kept_files = 0;  // Since the store last worked.
     Instant keep_at{};      // After one could not be written.
     Trouble trouble = Trouble::none;
-    bool may_be_sound = false;  // Its trouble is only that a read or write has failed.
+    bool may_be_sound = true;  // Until it is seen to be missing, behind or damaged.
     bool is_being_checked = false;
     bool is_fetched = false;
     bool is_adopting = false;

@@ -63,7 +63,10 @@ std::optional<group::Applied> reach_of_store(const MemberFolder& folder, const n
   const auto applied = service::open_store_file(folder.data(), seed).and_then([](const auto& own) {
     return group::Applied::load_any(*own);
   });
-  return applied && applied->point.index > 0 ? std::optional(*applied) : std::nullopt;
+  if (!applied || applied->point.index == 0) return std::nullopt;
+  const bool is_whole =
+      service::check_store_copy(folder.data() / service::kStoreFile, seed).has_value();
+  return is_whole ? std::optional(*applied) : std::nullopt;
 }
 
 // A store that has not reached entry `last` is named. It is served only if no backup is newer.
@@ -99,7 +102,10 @@ Result<> bring_out_member(const Config& config, const notes::Seed& host_seed,
                                   absl::FromUnixMillis(reach->unix_time_ms), absl::UTCTimeZone()));
     return {};
   }
-  spdlog::warn("member {0}: its store is not whole here. Run `pledger host restore {0}`", label);
+  spdlog::warn(
+      "member {0}: its store is not whole here, or its disk fails. Unless mending the disk brings "
+      "it back, run `pledger host restore {0}`",
+      label);
   return service::write_generation(folder.data(), wall_clock_ms());  // In case it reads again.
 }
 
@@ -233,7 +239,10 @@ class HostKind final : public group::Kind {
     const std::vector<std::string> labels(keys.begin(), keys.end());
     PLEDGER_TRY(first_error_of(labels.size(), [&](size_t index) {
       const order::Index last = last_entries.at(rows->stores.at(labels[index]).store);
-      return bring_out_member(*config, source.seed, *rows, labels[index], last);
+      return bring_out_member(*config, source.seed, *rows, labels[index], last)
+          .map_error([&](const Error& error) {
+            return Error{error.code, fmt::format("member {}: {}", labels[index], error.message)};
+          });
     }));
     PLEDGER_TRY(take_backups_over(*rows, source.seed));
     for (const fs::path& file : own_small_files(data.root())) {

@@ -15,11 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The seed has opened the member's file by now, so a wrong key can only be a bad first page.
-bool is_damage(const Error& error) {
-  return error.code == "wrong_key" || error.message == wallet::damaged_store().message;
-}
-
 Result<std::unique_ptr<store::FileSystem>> lock_log_folder(const fs::path& data) {
   auto folder = store::open_folder(data / kLogFolder);
   if (!folder && folder.error().code == "folder_in_use") {
@@ -84,6 +79,8 @@ class FilesOnDisk : public Base {
   Result<uint64_t> store_bytes() override {
     std::error_code error;
     const uint64_t size = fs::file_size(file_.path, error);
+    if (error == std::errc::no_such_file_or_directory || error == std::errc::not_a_directory)
+      return 0;
     if (error) return fail("storage", "cannot measure the store: " + error.message());
     return size;
   }

@@ -80,11 +80,12 @@ class MemoryDisk::Side final : public StoreFiles {
     return lent(storage);
   }
   Result<std::shared_ptr<wallet::Storage>> open_store_if_whole() override {
-    if (!disk_.has_damage_passed_) return fail(wallet::damaged_store());
+    if (!disk_.has_damage_passed_) return fail(disk_.error_of_checks_);
     Storage& storage = disk_.now_.sides.at(store_);
     return lent(storage = storage->after_power_cut());
   }
   Result<uint64_t> store_bytes() override {
+    if (disk_.fails_to_measure_ && !disk_.has_damage_passed_) return fail("storage", "I/O error");
     return disk_.now_.sides.contains(store_) ? kPadding : 0;
   }
   Result<> write_copy(wallet::Storage&) override {

@@ -42,6 +42,9 @@ class MemoryDisk final : public Disk {
     stays_closed_ = true;
     has_damage_passed_ = false;
   }
+  // For side stores, until the damage passes.
+  void fail_checks_with(Error error) { error_of_checks_ = std::move(error); }
+  void fail_to_measure() { fails_to_measure_ = true; }
   Image image(uint64_t seed) const;
   void put_back(const Image& image);  // While the member is down.
   size_t copies_adopted() const { return copies_adopted_; }
@@ -57,6 +60,8 @@ class MemoryDisk final : public Disk {
   size_t copies_adopted_ = 0;
   bool has_damage_passed_ = false;
   bool stays_closed_ = false;
+  bool fails_to_measure_ = false;
+  Error error_of_checks_ = wallet::damaged_store();
 };
 
 }  // namespace pledger::group

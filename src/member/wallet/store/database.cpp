@@ -363,6 +363,10 @@ class Database final : public Storage {
 
   std::optional<Error> damage() const override { return guard_.damage(); }
   bool has_failed_read() const { return guard_.has_failed_read(); }
+  // SQLite takes a page that could not be read for a damaged one, or for a sign of a wrong key.
+  Error blaming_failed_read(const Error& error) const {
+    return has_failed_read() ? unreadable_store() : error;
+  }
 
  private:
   FileGuard::File main_file_beneath() const { return FileGuard::beneath(connection_.main_file()); }
@@ -592,14 +596,16 @@ Result<std::shared_ptr<Storage>> open_database(const std::filesystem::path& file
                                                Keeping keeping) {
   auto database = std::make_shared<Database>(key, keeping);
   const Result<> opened = database->open(file, on_lost_writes);
-  if (!opened) return fail(database->has_failed_read() ? unreadable_store() : opened.error());
+  if (!opened) return fail(database->blaming_failed_read(opened.error()));
   return database;
 }
 
 Result<> check_database(const std::filesystem::path& file, const crypto::Key& key) {
   PLEDGER_TRY(check_has_content(file));
   Database database(key, {.is_copy = true});
-  return database.open(file, {}).and_then([&] { return database.check_pages(); });
+  return database.open(file, {})
+      .and_then([&] { return database.check_pages(); })
+      .map_error(std::bind_front(&Database::blaming_failed_read, &database));
 }
 
 Result<> read_whole_database(const std::filesystem::path& file, const crypto::Key& key,

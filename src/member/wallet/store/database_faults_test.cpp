@@ -709,6 +709,23 @@ TEST_F(DatabaseFaults, AReadThatFailsAnywhereCountsAsAFailedReadAndLosesNothing)
   EXPECT_GT(stopped, 10);
 }
 
+TEST_F(DatabaseFaults, ACheckWhoseReadsFailSaysSoAndBlamesNeitherTheKeyNorThePages) {
+  save_many(*open(file), 2);
+  ThinVolume volume(file);
+  size_t failures = 0;
+  for (size_t first_bad = 0, reads = 0; first_bad <= reads; ++first_bad) {
+    reads = 0;
+    volume.before_read = [&] { return reads++ < first_bad; };
+    const Result<> checked = check_database(file, key);
+    if (checked) continue;
+    ++failures;
+    EXPECT_EQ(checked.error().message, unreadable_store().message) << first_bad;
+  }
+  EXPECT_GT(failures, 3);
+  volume.before_read = [] { return true; };
+  EXPECT_TRUE(check_database(file, key));
+}
+
 TEST_F(DatabaseFaults, NewPagesThatCouldNotBeReadBackAreNeverTakenForDurable) {
   ThinVolume volume(file);
   auto database = open(file);
