@@ -10,6 +10,7 @@
 
 **Cost.** A mark does not say what it is for, so any mark of another store voids the finding. Beside a hub that takes files all the time, cancel at the hub's copy.
 
-**What stays.** The hub's mark may commit in the moment between the gate and the cancellation's own commit. Two people have then said that nothing was wired, and the hub's store shows the attention `called_off`. Only a rule of the ledger could order the two, and that takes a format.
+**What is still open.** A cancellation that has passed the gate may be held up in the network for longer than the hub's two marks take. The file then leaves, and the cancellation commits too. It needs a finding by two people first, and the hub's order then shows the attention `called_off`. `OpenBugOfCopies.AFileAndACancellationThatCrossDoNotBothGo` shows it, and is expected to fail.
+A fix that has not been tried: the finding makes a mark that is named for its order, the cancellation waits for that mark, and a hub that has read it gives that order out no more. One of the two stores then always sees the other's mark first.
 
 **Tests.** `SecondCopy.AFindingLapsesWhenTheHubTakesAFile` and `SoDoesAConsentToAFinding`, which fail without the fix.

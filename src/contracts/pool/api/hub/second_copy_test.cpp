@@ -1,5 +1,6 @@
 // A second copy cancels nothing that the first copy's hub may have wired since it last knew.
 #include "contracts/pool/api/hub/test_orders.h"
+#include "testing/known_bug.h"
 
 namespace pledger::service {
 namespace {
@@ -81,6 +82,40 @@ TEST_F(SecondCopy, AnUpgradedOneHearsOfTheHubAgain) {
   ASSERT_EQ(count_taken("EMPTY"), 0);
   alder.loop.run_for(5s);
   lend_and_be_refused();
+}
+
+// Two people at a copy find that nothing was wired, and a clerk cancels. After `lead` the network
+// holds up what the copy sends, and the copy stops. The hub then takes a file.
+bool is_wired_and_cancelled(Duration lead) {
+  HubDesk desk;
+  const auto delay_by = [&](Duration delay) {
+    for (auto& validator : desk.alder.network.validators) validator.extra_delay = delay;
+  };
+  desk.bank.switch_on();
+  std::optional<TestService> second(std::in_place, consortium::kAlder, desk.alder);
+  start_with_staff_as_a_copy(*second);
+  BankWallet copy{*second};
+  const std::string id = desk.lend("A");
+  desk.alder.loop.run_for(2s);
+  const json cancellation{{"operation", "cancel"}, {"ref", id}};
+  EXPECT_EQ(copy.call("enterer", "POST /v1/requests", cancellation).code(), "conflict");
+  EXPECT_EQ(copy.resolve(copy.get("wires/" + id), "not_wired").status, 200);
+  copy.call("enterer", "POST /v1/requests?wait=0", cancellation);
+  desk.alder.loop.run_for(lead);
+  delay_by(5s);
+  desk.alder.loop.run_for(1s);
+  second.reset();
+  delay_by(0s);
+  const bool is_wired = desk.bank.take("F").json().value("count", 0) == 1;
+  desk.alder.loop.run_for(30s);
+  return is_wired && desk.bank.get("payments/" + id).at("status") == "returned";
+}
+
+TEST(OpenBugOfCopies, AFileAndACancellationThatCrossDoNotBothGo) {
+  int crossings = 0;
+  for (Duration lead = 0ms; lead <= 2s; lead += 200ms) crossings += is_wired_and_cancelled(lead);
+  const testing::KnownBug mark("ORDER-10");
+  EXPECT_EQ(crossings, 0);
 }
 
 }  // namespace
