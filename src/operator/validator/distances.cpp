@@ -17,12 +17,22 @@ constexpr size_t kRoundTripsKept = 8;
 constexpr size_t kRoundTripsToKnow = 3;
 constexpr size_t kRoundTripsForQueue = 4;
 constexpr Duration kSteadyRoute = 3ms;
+constexpr Duration kStandingQueue = 20ms;
+// A queue that grows fast must count before it has delayed all the round trips that are kept.
+constexpr Duration kLongerThanResending = 600ms;
 constexpr size_t kUnansweredKept = Distances::kLongest / kPingGapInDoubt;
 constexpr Duration kPingJitter = 10ms;
 constexpr Duration kPatienceForPong = 1s;
 
 constexpr Duration kReportUnit = 100us;
 constexpr uint16_t kUnreported = UINT16_MAX;
+
+Duration of_longest_quarter(std::vector<Duration> queues) {
+  if (queues.empty()) return {};
+  const auto quartile = queues.begin() + std::ssize(queues) / 4;
+  std::ranges::nth_element(queues, quartile, std::greater{});
+  return std::clamp(*quartile, Duration{}, kPatienceForPong);
+}
 
 }  // namespace
 
@@ -103,10 +113,16 @@ Duration Distances::measure_queue() const {
     queues.push_back(last[0] - last[1] <= kSteadyRoute / 4 ? Duration{}
                                                            : last[1] - peer.unqueued.get());
   }
-  if (queues.empty()) return {};
-  const auto quartile = queues.begin() + std::ssize(queues) / 4;
-  std::ranges::nth_element(queues, quartile, std::greater{});
-  return std::clamp(*quartile, Duration{}, kPatienceForPong);
+  return of_longest_quarter(std::move(queues));
+}
+
+Duration Distances::measure_standing_queue() const {
+  std::vector<Duration> queues;
+  for (const Peer& peer : peers_) {
+    if (peer.round_trips.size() >= kRoundTripsForQueue)
+      queues.push_back(std::ranges::min(peer.round_trips) - peer.unqueued.get());
+  }
+  return of_longest_quarter(std::move(queues));
 }
 
 bool Distances::is_serving(ValidatorId id) const {
@@ -143,6 +159,7 @@ std::vector<std::pair<ValidatorId, Ping>> Distances::tick(std::span<const Valida
     if (peers_[id].pinged_at && !std::ranges::binary_search(reachable, id)) peers_[id] = {};
   }
   queue_ = measure_queue();
+  is_queue_certain_ = measure_standing_queue() >= kStandingQueue || queue_ >= kLongerThanResending;
   std::vector<std::pair<ValidatorId, Ping>> pings;
   std::vector<ValidatorId> due;
   for (const ValidatorId id : reachable) {

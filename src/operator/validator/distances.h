@@ -42,6 +42,9 @@ class Distances {
   // So a full link to one region shows, and one slow peer among many does not.
   Duration queue() const { return queue_; }
   bool are_links_full() const { return queue_ >= kQueueOfFullLink; }
+  // Lost packets raise `queue` too, since pings wait while those are sent again. But some pings
+  // then pass at once, and the others wait only so long. This is true where that is ruled out.
+  bool is_queue_certain() const { return is_queue_certain_; }
   // The last round trip, queues included. It is long for a peer that has not answered.
   Duration expected(ValidatorId peer) const;
   // Makes `expected` long, until that peer answers another ping.
@@ -75,6 +78,7 @@ class Distances {
 
   Duration overdue(const Peer& peer) const;
   Duration measure_queue() const;
+  Duration measure_standing_queue() const;
   Duration gap_for(const Peer& peer) const;
   std::optional<Duration> reported(ValidatorId by, ValidatorId of) const;
   Ping ping(Peer& peer);
@@ -86,6 +90,7 @@ class Distances {
   std::vector<Peer> peers_;
   Instant ticked_at_;
   Duration queue_{};
+  bool is_queue_certain_ = false;
   bool is_serving_ = false;
 };
 

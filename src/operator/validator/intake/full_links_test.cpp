@@ -103,5 +103,14 @@ TEST(FullLinks, TheLimitEndsOnceTheyAreWideAgain) {
   EXPECT_EQ(regions.offer(2000, 100ms).busy, 0);
 }
 
+TEST(FullLinks, LostPacketsOnWideOnesHoldNothingBack) {
+  ThreeRegions regions;
+  regions.links.lost_in_thousand = 30;
+  regions.offer(100, 8s);
+  const ThreeRegions::Seen lossy = regions.offer(100, 8s);
+  EXPECT_EQ(lossy.busy, 0);
+  EXPECT_GE(lossy.committed, 750);
+}
+
 }  // namespace
 }  // namespace pledger::validator::testing

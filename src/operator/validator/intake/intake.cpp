@@ -93,8 +93,7 @@ void Intake::settle(const SubmissionKey& key, const Outcome& outcome) {
   // The answers `busy` and `unavailable` promise that the record was not passed on.
   PLEDGER_CHECK(outcome.answer != Answer::busy && outcome.answer != Answer::unavailable);
   if (outcome.answer == Answer::judged) {
-    window_.on_judged(context_.now(), pending.taken_at, pending.cost,
-                      {context_.distances.queue(), pending_cost_});
+    window_.on_judged(context_.now(), pending.taken_at, pending.cost, load());
   }
   pending_cost_ -= pending.cost;
   pending_bytes_ -= pending.bytes;
@@ -113,6 +112,10 @@ void Intake::take_those_waiting() {
     waiting_for_links_.pop_front();
     consider(std::move(first.submission), std::move(first.respond), first.give_up_at);
   }
+}
+
+LinkWindow::Load Intake::load() const {
+  return {context_.distances.queue(), context_.distances.is_queue_certain(), pending_cost_};
 }
 
 std::optional<double> Intake::use_of_links() const {
@@ -136,7 +139,7 @@ void Intake::tick() {
     oldest = std::min(oldest, pending.taken_at);
     if (!ready || now >= pending.answer_by) pending.answer({Answer::unknown});
   }
-  window_.tick(now, oldest, {context_.distances.queue(), pending_cost_});
+  window_.tick(now, oldest, load());
   take_those_waiting();
   target_wait_ = kTargetWait + 2 * context_.round_trip();
   while (!settled_lately_.empty() && settled_lately_.front() < now - target_wait_) {

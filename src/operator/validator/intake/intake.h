@@ -52,6 +52,7 @@ class Intake {
   void consider(Submission submission, Respond respond, Instant give_up_at);
   void hold(Pending& pending, Respond respond) const;
   bool is_full_for(const Submission& submission) const;
+  LinkWindow::Load load() const;
   bool are_links_full() const { return pending_cost_ >= window_.limit().value_or(SIZE_MAX); }
   void take_those_waiting();
 

@@ -32,7 +32,7 @@ Duration LinkWindow::target() const { return least_.get() + least_.get() / 4 + k
 void LinkWindow::tick(Instant now, Instant oldest_taken_at, const Load& load) {
   if (now >= limited_until_) window_.reset();
   if (load.link_queue < Distances::kQueueOfFullLink) return;
-  queues_count_until_ = now + kQueueCountsFor;
+  if (load.is_queue_certain) queues_count_until_ = now + kQueueCountsFor;
   const Duration age = now - oldest_taken_at;
   if (least_.get() == Duration::max() || age <= target()) return;
   limited_until_ = now + kLimitLasts;

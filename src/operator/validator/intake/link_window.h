@@ -12,10 +12,14 @@ namespace pledger::validator {
 // may be one far peer's trouble, a slow disk or an election. From then on each record that meets a
 // long queue shrinks the window and each that does not widens it, so the links stay in use and
 // their queues short. The limit ends once no record has been late in that way for a while.
+//
+// Lost packets give both signs too, and no window cures those. So it shrinks further only for a
+// queue that is certain, and otherwise grows until it is hardly used.
 class LinkWindow {
  public:
   struct Load {
     Duration link_queue{};  // See Distances::queue.
+    bool is_queue_certain = false;
     size_t under_way = 0;
   };
 
