@@ -33,6 +33,7 @@ With three validators of 0.7 among the seven, it was 62 to 81.
 
 - We took the validators' own traffic for the whole cause. But once a region was a few seals late, its relays and wallets read the feed abroad, which kept its link full long after the peak.
 - We took any lasting rise of a round trip for a queue. A route that had become longer then held up the move of the lead and the change of couriers. Pings that take equally long now count as distance.
+- We took two late pings of four for more than a lost packet could cause. See [LINK-6](bugs/LINK-6-loss-passed-for-full-links.md).
 
 ## What is left
 
