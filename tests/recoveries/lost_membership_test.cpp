@@ -119,5 +119,20 @@ TEST_F(Replaying, ALightWalletListsALostLockThoughItsMailWasWaiting) {
   EXPECT_EQ(std::ranges::count(lost, "lock", [](const json& loss) { return loss["kind"]; }), 1);
 }
 
+// REPLAY-10
+TEST_F(Replaying, ALockBlamesALostActOnlyIfTheLedgerLacksTheWalletsKey) {
+  const auto lock_at = [](Party& party) {
+    return party.call("administrator", "POST /v1/governance/lock").text;
+  };
+  const ledger::SealNumber kept = now();
+  ASSERT_THAT(lock_at(mill), HasSubstr("locked"));
+  Party renewed(bank.ledger.renew(consortium::kMill), bank);
+  renewed.wait_until_ready();
+  loop.run_for(5s);
+  EXPECT_THAT(lock_at(mill), HasSubstr("a new key in place of this one"));
+  recover(kept);
+  EXPECT_THAT(lock_at(renewed), HasSubstr("lacks the act"));
+}
+
 }  // namespace
 }  // namespace pledger::service::recoveries

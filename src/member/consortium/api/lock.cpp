@@ -61,13 +61,16 @@ Result<> try_to_lock(Context& context, const Call::Ptr& call) {
   const auto prove = [&context, call, on_proved]() -> Result<> {
     const wallet::SealView& tip = *context.wallet.follower().tip();
     const notes::SpendingKey key = notes::spending_key(context.setup.seed);
-    const Result<notes::Membership> self = tip.registry().membership(key);
-    if (!self && context.wallet.follower().self() != nullptr) {
+    // The registry still finds a member by a key that has been replaced.
+    const bool is_unknown =
+        tip.registry().find(notes::address_of(notes::viewing_key(key))) == nullptr;
+    if (is_unknown && context.wallet.follower().self() != nullptr) {
       return fail("not_a_member",
                   "the ledger lacks the act that gave this member this wallet's key, so only the "
                   "old seed can lock it. Start the old seed's wallet, or restore one from that "
                   "seed, and run this command there. Then propose the new key there again");
     }
+    const Result<notes::Membership> self = tip.registry().membership(key);
     PLEDGER_TRY(self);
     if (self->member.locked) {
       answer_once_saved(context, call, self->member.name);

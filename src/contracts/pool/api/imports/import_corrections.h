@@ -4,6 +4,9 @@
 // A request's newest try has the last word, until an upload states other content for it. That
 // correction has it until the next try or upload. Every upload counts, also of a file that came
 // before, so a clerk can go back to an earlier version by uploading it again.
+//
+// A row that still waits in an earlier file counts as the first try. A draw-and-pay states two
+// requests, and needs the last word on both.
 #pragma once
 
 #include "contracts/pool/api/imports/imports.h"
@@ -11,9 +14,11 @@
 namespace pledger::service {
 
 // Call it for each row of an upload.
-void give_last_word(ImportTables& tables, const WholeRow& row);
+void give_last_word(const Context& context, const ImportId& upload, const WholeRow& row);
 
-// `holder` holds the row's reference. It is false too if the store cannot be read.
-bool has_last_word(const ImportTables& tables, const sheets::Row& row, const RequestState& holder);
+// `holder` holds the row's reference, if anything does. It is false too if the store cannot be
+// read.
+bool has_last_word(const Context& context, const WholeRow& row,
+                   const std::optional<RequestState>& holder);
 
 }  // namespace pledger::service

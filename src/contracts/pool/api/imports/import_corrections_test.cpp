@@ -45,6 +45,27 @@ struct Corrector : TestService {
     if (begun.status != 202) return begun.code();
     return get("/v1/requests?operation=draw&ref=A")["amount"];
   }
+  // The wallet soon fills, so a file's later rows wait until `go_on`.
+  void hold_up() {
+    max_pending = 4;
+    cut_power_and_restart();
+    wait_until_ready();
+    set_validators(Validator::refusing);
+  }
+  std::string state_draw_behind_others(const char* amount) {
+    std::string file = "ref,type,amount\n";
+    for (int row = 1; row <= 8; ++row) file += fmt::format("R{0},draw,{0}\n", row);
+    std::string path = upload(fmt::format("{}A,draw,{}\n", file, amount));
+    EXPECT_EQ(call("viewer", "GET /v1/requests?operation=draw&ref=A").status, 404);
+    return path;
+  }
+  void go_on() {
+    set_validators(Validator::up);
+    loop.run_for(60s);
+  }
+  std::string state_pair(const char* amount) {
+    return upload(fmt::format("ref,type,amount,to\nA,draw-and-pay,{},alder\n", amount));
+  }
   std::string receive(const std::string& invoice) {
     ledger.commit(kMill, {pool::Operation::pay, invoice, {5'000}, kAlder});
     loop.run_for(2s);
@@ -101,6 +122,61 @@ TEST(CorrectedRows, UploadingAnEarlierVersionAgainGoesBackToIt) {
   ASSERT_EQ(mill.retry(second, "corrected"), "5000.00");
   mill.state_draw("50000");
   EXPECT_EQ(mill.retry(first, "corrected"), "50000.00");
+}
+
+// ROW-5
+TEST(CorrectedRows, ACorrectionCountsThoughItsRowStillWaitsInAnEarlierFile) {
+  Corrector mill;
+  mill.hold_up();
+  const std::string first = mill.state_draw_behind_others("50000");
+  const std::string second = mill.state_draw("6000");
+  const std::string third = mill.state_draw("5000");
+  mill.go_on();
+  EXPECT_EQ(mill.retry(first, "refused"), "no_change");
+  EXPECT_EQ(mill.retry(second, "corrected"), "no_change");
+  EXPECT_EQ(mill.retry(third, "corrected"), "5000.00");
+}
+
+TEST(CorrectedRows, AFileThatStillWaitsCanBeUploadedAgainToGoBackToIt) {
+  Corrector mill;
+  mill.hold_up();
+  const std::string first = mill.state_draw_behind_others("50000");
+  const std::string second = mill.state_draw("5000");
+  ASSERT_EQ(mill.state_draw_behind_others("50000"), first);
+  mill.go_on();
+  EXPECT_EQ(mill.retry(second, "corrected"), "no_change");
+  EXPECT_EQ(mill.retry(first, "refused"), "50000.00");
+}
+
+// ROW-6
+TEST(CorrectedRows, APairIsNotTriedOnceAFileHasCorrectedItsDraw) {
+  Corrector mill;
+  const std::string first = mill.state_pair("50000");
+  const std::string second = mill.state_draw("5000");
+  EXPECT_EQ(mill.retry(first, "refused"), "no_change");
+  ASSERT_EQ(mill.state_pair("50000"), first);
+  EXPECT_EQ(mill.retry(second, "corrected"), "no_change");
+  EXPECT_EQ(mill.retry(first, "refused"), "50000.00");
+}
+
+TEST(CorrectedRows, APairIsNotTriedOnceItsDrawHasBeenTriedOtherwiseByHand) {
+  Corrector mill;
+  const std::string first = mill.state_pair("50000");
+  json by_hand = draw("A", "25000");
+  by_hand["try_again"] = true;
+  mill.call("enterer", "POST /v1/requests?wait=30", by_hand);
+  EXPECT_EQ(mill.retry(first, "refused,corrected"), "no_change");
+}
+
+TEST(CorrectedRows, APairCorrectsAPairAndTheDrawThatCorrectedIt) {
+  Corrector mill;
+  const std::string first = mill.state_pair("50000");
+  const std::string second = mill.state_draw("6000");
+  const std::string third = mill.state_pair("5000");
+  EXPECT_EQ(mill.retry(first, "refused"), "no_change");
+  EXPECT_EQ(mill.retry(second, "corrected"), "no_change");
+  EXPECT_EQ(mill.retry(third, "corrected"), "5000.00");
+  EXPECT_EQ(mill.retry(third, "refused"), "5000.00");
 }
 
 TEST(CorrectedRows, InvoicesThatAreNotThoseOfTheLoansBesideThemMakeABadRow) {

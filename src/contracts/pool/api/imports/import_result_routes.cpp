@@ -106,8 +106,7 @@ json result_of(const Context& context, const Call& call, const WholeRow& row) {
     view["reason"] = {{"code", "paid_out_before"},
                       {"message", wiring_of(context, call, *row.state).message}};
   }
-  if (view.value("may_try_again", false) &&
-      !has_last_word(imports_of(context).tables(), row.row, *row.state)) {
+  if (view.value("may_try_again", false) && !has_last_word(context, row, row.state)) {
     view["may_try_again"] = false;
     view["reason"]["message"] =
         "The reference has been stated otherwise since. To go back to this row, upload its file "
@@ -137,7 +136,7 @@ std::optional<uint16_t> round_to_follow(const Context& context, const Kinds& kin
     holder = context.approvals.find(name_of(state->request)).value_or(state);
   }
   if (!why_turned_away && (!holder || !came_to_nothing(context, *holder))) return std::nullopt;
-  if (holder && !has_last_word(imports_of(context).tables(), row, *holder)) return std::nullopt;
+  if (!has_last_word(context, whole, holder)) return std::nullopt;
   const auto if_asked_for = [&](std::string_view kind) {
     const uint16_t round = holder ? holder->request.round : 0;
     return kinds.contains(kind) ? std::optional(round) : std::nullopt;

@@ -339,7 +339,7 @@ struct Forecast {
       const bool is_conflict = ending_of(row.request, *state) == Ending::conflict;
       ++(is_conflict ? conflicts : entered_before);
       if (came_to_nothing(context, *state) &&
-          (is_conflict || !has_last_word(imports_of(context).tables(), row, *state))) {
+          (is_conflict || !has_last_word(context, whole, state))) {
         ++corrected;
         add_to(corrected_sums, row.request);
         past_due += is_past_due(row.request) ? 1 : 0;
@@ -414,10 +414,11 @@ Result<> begin(Context& context, const Call::Ptr& call, Upload upload) {
   PLEDGER_TRY(check_encoding_is_sure(upload.sheet));
   Imports& imports = imports_of(context);
   Imports::Rows rows = Imports::rows_in(upload.sheet.rows);
+  const ImportId id = upload.id;
   imports.walk(
       call, std::move(rows), Imports::Pairs::whole,
-      [&imports](const WholeRow& row) {
-        give_last_word(imports.tables(), row);
+      [&context, id](const WholeRow& row) {
+        give_last_word(context, id, row);
         return true;
       },
       [&context, call, upload = std::move(upload)]() mutable {

@@ -47,6 +47,10 @@ notes::LikenessKeys keys_of(const pool::LedgerRequest& request) {
   return keys;
 }
 
+uint64_t hash_of_reference(const pool::LedgerRequest& request) {
+  return absl::HashOf(filing_name(to_wallet(request)).first, notes::plain_ref(request.ref));
+}
+
 }  // namespace
 
 void Imports::Index::add(std::span<const sheets::Row> rows, size_t first) {
@@ -54,6 +58,7 @@ void Imports::Index::add(std::span<const sheets::Row> rows, size_t first) {
     if (const auto line = pool::judging::line_switched_by(row.request))
       last_switches[{row.request.operation, *line}] = first;
     for (const uint64_t key : keys_of(row.request).filed) by_likeness.emplace(key, first);
+    references.insert(hash_of_reference(row.request));
     ++first;
   }
 }
@@ -187,6 +192,12 @@ std::optional<Imports::Progress> Imports::progress(const ImportId& id) const {
 std::vector<ImportId> Imports::being_entered() const {
   const auto ids = std::views::keys(entering_);
   return {ids.begin(), ids.end()};
+}
+
+bool Imports::is_in_another_file(const ImportId& own, const pool::LedgerRequest& request) const {
+  return std::ranges::any_of(entering_, [&](const auto& file) {
+    return file.first != own && file.second.index.references.contains(hash_of_reference(request));
+  });
 }
 
 Result<std::vector<wallet::Request>> Imports::unentered_like(const wallet::Request& request) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <deque>
 
@@ -46,6 +47,7 @@ class Imports {
   struct Index {
     absl::btree_multimap<uint64_t, uint32_t> by_likeness;  // Under notes::LikenessKeys::filed.
     std::map<std::pair<pool::Operation, notes::MemberId>, uint32_t> last_switches;
+    absl::btree_set<uint64_t> references;  // Hashed, each with its operation.
 
     void add(std::span<const sheets::Row> rows, size_t first);
     // The places of the rows whose references are like the one that has these keys, or are it.
@@ -73,6 +75,8 @@ class Imports {
   void begin_once(Saving saving);
   // The files that are saved, and of which the desk lacks some rows.
   std::vector<ImportId> being_entered() const;
+  // Whether one of those, other than `own`, has a row under this request's reference.
+  bool is_in_another_file(const ImportId& own, const pool::LedgerRequest& request) const;
   // The saved or announced rows that the desk lacks, and whose references are like this request's.
   Result<std::vector<wallet::Request>> unentered_like(const wallet::Request& request) const;
   // Fails with `busy` if a new request would have to wait for a saved row that the desk lacks.
