@@ -579,6 +579,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [FILE-9: sound files were refused](bugs/FILE-9-needless-refusals.md) | Fixed |
 | [GROUP-1: silence passed for a lost store](bugs/GROUP-1-silence-passed-for-a-lost-store.md) | Fixed |
 | [GROUP-3: one upload held up the neighbours](bugs/GROUP-3-one-upload-held-up-the-neighbours.md) | Fixed |
+| [GROUP-8: a host that closed before it was level read an empty optional](bugs/GROUP-8-a-host-that-closed-before-it-was-level.md) | Fixed |
 | [GUARD-1: a restored wallet went on entering files before anyone had confirmed it](bugs/GUARD-1-unconfirmed-restore.md) | Fixed |
 | [GUARD-2: a consent to a role gave an administrator an approver's token](bugs/GUARD-2-consent-to-a-role.md) | Fixed |
 | [GUARD-3: the posted signature of a bank that had locked itself still counted](bugs/GUARD-3-locked-banks-signature.md) | Fixed |
@@ -859,6 +860,10 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ROW-1: "Retry corrected rows" entered the uncorrected amount](bugs/ROW-1-a-retry-entered-the-uncorrected-row.md) | Fixed |
 | [ROW-2: an answer about some cells was applied to others](bugs/ROW-2-an-answer-covered-other-cells.md) | Fixed |
 | [ROW-3: cells that decide money were dropped or guessed](bugs/ROW-3-cells-were-dropped-or-guessed.md) | Fixed |
+| [ROW-7: a remark that nobody had answered passed for a known one](bugs/ROW-7-a-remark-that-nobody-answered-passed-for-known.md) | Fixed |
+| [ROW-8: a stated unit outranked dollars in the amounts and their heading](bugs/ROW-8-a-stated-unit-outranked-dollars-in-the-amounts.md) | Fixed |
+| [ROW-9: a footer under Invoice refused the whole file](bugs/ROW-9-a-footer-under-invoice-refused-the-file.md) | Fixed |
+| [ROW-10: another export's unit made a plain layout ask at every file](bugs/ROW-10-another-exports-unit-stopped-a-plain-layout.md) | Fixed |
 | [SAFE-1: the manual destroyed a passphrase, and its change left backups behind](bugs/SAFE-1-a-change-of-passphrase-left-backups-behind.md) | Fixed |
 | [SCREEN-1: an approver was told the wrong loans](bugs/SCREEN-1-an-approver-was-told-the-wrong-loans.md) | Fixed |
 | [SCREEN-4: a slip in a due date swallowed the next entries](bugs/SCREEN-4-a-slip-in-a-date-swallowed-entries.md) | Fixed |

@@ -22,7 +22,7 @@ class HostOffice final : public group::Office {
       const Result<> opened = register_->load(*storage).and_then([&] {
         return host_.emplace(config, tenure_.parts().materials, front, register_).start();
       });
-      if (opened) host_->premises().reading.post([this] { watch(); });
+      if (opened) watch(host_->premises());
       tenure_.post([this, is_open = opened.has_value()] {
         is_open_ = is_open;
         for (const group::StoreId store : std::exchange(changed_meanwhile_, {}))
@@ -67,16 +67,18 @@ class HostOffice final : public group::Office {
   void stop() override { register_->end(); }
 
  private:
-  void watch() {
-    Premises& premises = host_->premises();
-    tenure_.watch(premises.reading, premises.host->mailroom().client());
-    await_level();
+  // The loop runs on while the host closes, when `host_` is already empty. So its tasks hold the
+  // premises themselves.
+  void watch(Premises& premises) {
+    premises.reading.post([this, &premises] {
+      tenure_.watch(premises.reading, premises.host->mailroom().client());
+      await_level(premises);
+    });
   }
 
-  void await_level() {
-    Premises& premises = host_->premises();
+  void await_level(Premises& premises) {
     if (premises.host->mailroom().status().is_level) return tenure_.on_ready();
-    premises.reading.after(kBetweenLooksAtMail, [this] { await_level(); });
+    premises.reading.after(kBetweenLooksAtMail, [this, &premises] { await_level(premises); });
   }
 
   // The only repair of a host is a new token for its operator.
