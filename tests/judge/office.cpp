@@ -161,6 +161,14 @@ bool Office::has_repaid_before(Instant call, const Order& row) {
   return repayment != nullptr && repayment->at < call;
 }
 
+// A file's retry takes a row only if it is the last thing that was stated under its reference.
+bool Office::was_restated(const Order& row) const {
+  return std::ranges::any_of(names_of(row), [&](const Name& name) {
+    const Order& last = stated_.at(name);
+    return last.amount != row.amount || (name.first != Operation::draw && last.other != row.other);
+  });
+}
+
 service::Response Office::offer(const Act& act, const std::vector<Order>& orders,
                                 const std::string& line, const std::string& body) {
   std::vector<Entry>& entries = world_.record.entries;
@@ -208,6 +216,14 @@ service::Response Office::offer(const Act& act, const std::vector<Order>& orders
       }
       needs_approval = needs_approval || is_held(after);
       latest_[name] = {entries.size(), entry.attempts.emplace_back(*attempt)};
+    }
+    if (act.verb == Verb::retry_file && was_restated(order)) {
+      if (!entry.attempts.empty())
+        throw Broken{"true_answers", to_string(order) + " was tried again after its correction"};
+      was_ignored = false;
+    }
+    if (act.verb == Verb::upload ? reply.code().empty() : !is_file && !entry.attempts.empty()) {
+      for (const Name& name : names_of(order)) stated_[name] = order;
     }
     if (was_ignored && !(is_file && has_repaid_before(called, order)))
       throw Broken{"true_answers", to_string(order) + " was not entered"};

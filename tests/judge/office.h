@@ -38,6 +38,7 @@ class Office {
                                      const nlohmann::json& after) const;
   bool had_left_before(Instant call, const Attempt& attempt);
   bool has_repaid_before(Instant call, const Order& row);
+  bool was_restated(const Order& row) const;
   void seat(size_t entry, const std::string& clerk);
   bool is_awaited_by_a_row(size_t entry) const;
   void start(size_t entry, Instant at);
@@ -45,6 +46,7 @@ class Office {
   World& world_;
   size_t copy_;
   std::map<Name, std::pair<size_t, Attempt>> latest_;       // With its entry.
+  std::map<Name, Order> stated_;  // By the last upload, or the last try by hand.
   std::map<std::string, std::vector<size_t>> single_ones_;  // Each clerk's, once started.
   std::map<size_t, size_t> behind_held_draws_;              // Single payments, by their draws.
   std::set<size_t> in_files_;
