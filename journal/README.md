@@ -30,8 +30,12 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [CREDIT-6: a statement in ISO-8859-15 was refused](bugs/CREDIT-6-a-statement-in-latin-9-was-refused.md) | Fixed in part |
 | [CREDIT-8: a corrected statement booked a wire twice](bugs/CREDIT-8-a-corrected-statement-booked-a-wire-twice.md) | Fixed in part |
 | [CREDIT-13: an instalment waits after the upgrade](bugs/CREDIT-13-an-instalment-waits-after-the-upgrade.md) | Open |
+| [CREDIT-20: a corrected batch is booked again](bugs/CREDIT-20-a-corrected-batch-is-booked-again.md) | Open |
+| [CREDIT-21: two issues of a statement in one file are both booked](bugs/CREDIT-21-two-issues-of-a-statement-in-one-file-are-both-booked.md) | Open |
+| [CREDIT-22: a payout that was rejected in words repays its loan](bugs/CREDIT-22-a-payout-that-was-rejected-in-words-repays-its-loan.md) | Open |
 | [EPOCH-5: a wallet erased its notes to read a history that was gone](bugs/EPOCH-5-notes-erased-for-a-history-that-is-gone.md) | Fixed in part |
 | [GROUP-2: damage at one machine asked for a restore](bugs/GROUP-2-damage-at-one-machine-asked-for-a-restore.md) | Fixed in part |
+| [GROUP-6: one unwritable store stopped `go-alone`](bugs/GROUP-6-one-unwritable-store-stopped-go-alone.md) | Fixed in part |
 | [GUARD-6: a replaced key showed later bids and pledges](bugs/GUARD-6-what-a-replaced-key-shows.md) | Fixed under `pledge/2` |
 | [LAG-3: a light wallet threw its proofs away, and requests starved behind mail](bugs/LAG-3-requests-starved-behind-mail.md) | Fixed in part |
 | [LAG-17: a lender's flood silences its borrower's light wallet](bugs/LAG-17-a-flood-silences-a-light-wallet.md) | Fixed in part |
@@ -41,6 +45,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [ORDER-2: another copy cancelled a wired payment](bugs/ORDER-2-another-copy-cancelled-a-wired-payment.md) | Fixed in part |
 | [ORDER-3: a duplicate passed for a rejection](bugs/ORDER-3-a-duplicate-passed-for-a-rejection.md) | Fixed in part |
 | [ORDER-4: a paid order went to the hub again](bugs/ORDER-4-a-paid-order-went-to-the-hub-again.md) | Fixed in part |
+| [ORDER-10: a stale finding let a copy cancel a wired payment](bugs/ORDER-10-a-stale-finding-let-a-copy-cancel.md) | Fixed in part |
+| [ORDER-11: an upgraded copy cancelled a wired payment](bugs/ORDER-11-an-upgraded-copy-cancelled-a-wired-payment.md) | Fixed in part |
 | [POOL-14: returns starved a bank's clerks, a later file an earlier one, and small repayments a large one](bugs/POOL-14-starvation.md) | Fixed, but for requests that need thousands of notes |
 | [REC-52: draw-and-pays overshot a line that had shrunk](bugs/REC-52-pairs-overshot-a-line-that-had-shrunk.md) | Fixed, but for a race with what has been sent |
 | [REPLAY-1: commits came back from a recovery as refusals](bugs/REPLAY-1-commits-came-back-as-refusals.md) | Fixed in part |
@@ -48,6 +54,8 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [REPLAY-3: a retry, a clerk's name and an extract did not outlast a recovery](bugs/REPLAY-3-receipts-names-and-extracts-after-a-recovery.md) | Fixed in part |
 | [REPLAY-7: a receiver waited for a transfer that its sender had given up](bugs/REPLAY-7-waiting-for-what-was-given-up.md) | Fixed in part |
 | [REPLAY-9: a host stayed stopped after a fork, and a new key's wallet could not lock again](bugs/REPLAY-9-a-stopped-host-and-a-second-lock.md) | Fixed in part |
+| [REPLAY-11: new terms or a stop reach the loans that a recovery lost](bugs/REPLAY-11-new-terms-or-a-stop-reach-lost-loans.md) | Fixed in part |
+| [ROW-5: a correction of a row that still waited got no retry](bugs/ROW-5-a-correction-of-a-waiting-row-was-forgotten.md) | Fixed in part |
 | [SCREEN-7: a statement's file lacks the pledges that its screen shows](bugs/SCREEN-7-a-statements-file-lacks-the-pledges-of-its-screen.md) | Open |
 | [SHOW-1: an edited statement passes for one of release 0.5](bugs/SHOW-1-an-edited-statement-passes-for-an-old-one.md) | Open |
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
@@ -418,6 +426,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ANSWER-84: after a thaw, a busy clerk's proof was dropped for ever](bugs/ANSWER-84-a-proof-dropped-for-ever-after-a-thaw.md) | Fixed |
 | [ANSWER-85: a release that a cut overtook counted as a later gain](bugs/ANSWER-85-a-release-counted-as-a-later-gain.md) | Fixed |
 | [ANSWER-87: a failed payback is split again over a later acceptance](bugs/ANSWER-87-a-failed-payback-is-split-again.md) | Fixed |
+| [ANSWER-88: a request that was overtaken just before the switch to format 4 was only `withdrawn`](bugs/ANSWER-88-overtaken-just-before-a-switch-of-format.md) | Fixed |
 | [BOOK-1: a wire was split at its entry, and never again](bugs/BOOK-1-a-wire-was-split-at-its-entry.md) | Fixed |
 | [BOOK-2: one wire was booked as `WIRE-88` and as `WIRE 88`](bugs/BOOK-2-a-respelt-wire-was-booked-twice.md) | Fixed |
 | [BOOK-3: two copies booked paybacks from the same books](bugs/BOOK-3-two-copies-booked-from-the-same-books.md) | Fixed |
@@ -579,6 +588,8 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [FILE-9: sound files were refused](bugs/FILE-9-needless-refusals.md) | Fixed |
 | [GROUP-1: silence passed for a lost store](bugs/GROUP-1-silence-passed-for-a-lost-store.md) | Fixed |
 | [GROUP-3: one upload held up the neighbours](bugs/GROUP-3-one-upload-held-up-the-neighbours.md) | Fixed |
+| [GROUP-5: an unreadable store passed for lost](bugs/GROUP-5-an-unreadable-store-passed-for-lost.md) | Fixed |
+| [GROUP-7: `go-alone` passed a damaged store](bugs/GROUP-7-go-alone-passed-a-damaged-store.md) | Fixed |
 | [GROUP-8: a host that closed before it was level read an empty optional](bugs/GROUP-8-a-host-that-closed-before-it-was-level.md) | Fixed |
 | [GUARD-1: a restored wallet went on entering files before anyone had confirmed it](bugs/GUARD-1-unconfirmed-restore.md) | Fixed |
 | [GUARD-2: a consent to a role gave an administrator an approver's token](bugs/GUARD-2-consent-to-a-role.md) | Fixed |
@@ -647,6 +658,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [LAG-28: a far light wallet never got past empty seals](bugs/LAG-28-a-far-light-wallet-among-empty-seals.md) | Fixed |
 | [LAG-29: progress stood still on a slow link](bugs/LAG-29-progress-stands-still.md) | Fixed |
 | [LINK-2: a region that returned on a narrow link fell ever further behind](bugs/LINK-2-a-region-returns-on-a-narrow-link.md) | Fixed |
+| [LINK-6: packet loss passed for full links](bugs/LINK-6-loss-passed-for-full-links.md) | Fixed |
 | [LOAD-3: other programs could starve a validator's verifiers](bugs/LOAD-3-starved-verifiers.md) | Fixed |
 | [LOAD-4: banks that fell behind together never caught up](bugs/LOAD-4-banks-that-never-caught-up.md) | Fixed |
 | [LOAN-1: loans between two states](bugs/LOAN-1-loans-between-two-states.md) | Fixed |
@@ -767,8 +779,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ORDER-7: a waived loan was wired](bugs/ORDER-7-a-waived-loan-was-wired.md) | Fixed |
 | [ORDER-8: one rejection unsettled its whole batch](bugs/ORDER-8-one-rejection-unsettled-its-whole-batch.md) | Fixed |
 | [ORDER-9: a duplicate in an old report passed for a rejection](bugs/ORDER-9-a-duplicate-in-an-old-report-passed-for-a-rejection.md) | Fixed |
-| [ORDER-10: a stale finding let a copy cancel a wired payment](bugs/ORDER-10-a-stale-finding-let-a-copy-cancel.md) | Fixed |
-| [ORDER-11: an upgraded copy cancelled a wired payment](bugs/ORDER-11-an-upgraded-copy-cancelled-a-wired-payment.md) | Fixed |
+| [ORDER-20: a batch's debit confirms a wire that was not paid](bugs/ORDER-20-a-batchs-debit-confirms-a-wire-that-was-not-paid.md) | Fixed |
 | [PAGE-1: an order to wire outlived its cancellation](bugs/PAGE-1-an-order-to-wire-outlived-its-cancellation.md) | Fixed |
 | [PAGE-2: Try again did something other than it showed](bugs/PAGE-2-try-again-did-other-than-it-showed.md) | Fixed |
 | [PAGE-3: an approver did not see all that she approved](bugs/PAGE-3-an-approver-did-not-see-all.md) | Fixed |
@@ -857,9 +868,11 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [REPLAY-5: a hosted firm lost its books with a lost new key](bugs/REPLAY-5-a-hosted-firm-lost-its-books.md) | Fixed |
 | [REPLAY-6: a light wallet did not list its lost lock](bugs/REPLAY-6-a-lost-lock-was-not-listed.md) | Fixed |
 | [REPLAY-8: a recovery swapped two banks' loans](bugs/REPLAY-8-two-banks-loans-were-swapped.md) | Fixed |
+| [REPLAY-10: a replaced key's wallet said that the ledger had lost the new key](bugs/REPLAY-10-a-replaced-keys-wallet-blamed-a-lost-act.md) | Fixed |
 | [ROW-1: "Retry corrected rows" entered the uncorrected amount](bugs/ROW-1-a-retry-entered-the-uncorrected-row.md) | Fixed |
 | [ROW-2: an answer about some cells was applied to others](bugs/ROW-2-an-answer-covered-other-cells.md) | Fixed |
 | [ROW-3: cells that decide money were dropped or guessed](bugs/ROW-3-cells-were-dropped-or-guessed.md) | Fixed |
+| [ROW-6: a retry took a draw-and-pay whose draw had been corrected](bugs/ROW-6-a-retry-took-a-pair-whose-draw-was-corrected.md) | Fixed |
 | [ROW-7: a remark that nobody had answered passed for a known one](bugs/ROW-7-a-remark-that-nobody-answered-passed-for-known.md) | Fixed |
 | [ROW-8: a stated unit outranked dollars in the amounts and their heading](bugs/ROW-8-a-stated-unit-outranked-dollars-in-the-amounts.md) | Fixed |
 | [ROW-9: a footer under Invoice refused the whole file](bugs/ROW-9-a-footer-under-invoice-refused-the-file.md) | Fixed |

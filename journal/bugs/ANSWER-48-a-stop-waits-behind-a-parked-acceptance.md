@@ -35,3 +35,5 @@ The same mistake had three more forms, which this cures too. A stop waited for a
 Four tests of `LineOrder` and two of `ParkedAcceptance` had demanded that the stop wait, and now demand the opposite. The property that a file ends as its rows would one by one leaves out the rows that a stop has passed, and checks that each of those had a held row above it and a stop below.
 
 A later sweep of the model (seed 12461) found one more form. The file's acceptance only repeated a single request that awaited approval, which the judge does not know. Approved just after the stop had passed, it was refused. The wallet now overtakes it through its seat.
+
+**Further seeds of `LineOrderProperty`** (20017 and 20020) had a write-off that counted on an overtaken acceptance, and was overtaken with it. The check that I had added allowed no withdrawal of a write-off at all. Such a row now stays in the run that goes one by one, where it must fail too. So only acceptances and resumptions are ever left out of the comparison, as before.

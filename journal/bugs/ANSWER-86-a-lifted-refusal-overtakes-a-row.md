@@ -9,3 +9,5 @@ One file has a draw-and-pay and then a draw, which passes it. Another file has a
 **Fix to try.** Let no request be passed unless it would also fit once every refusal with an earlier turn were lifted.
 
 **Test.** `Judge.WithdrawsNothingForARefusalThatAnotherFileLifts` is expected to fail.
+
+**It can fail a fault tour.** On a machine with four times its usual load, `faults_of_validators` once broke `rejections_are_asked_for`. A firm with one wallet and two clerks had a draw of 100.00 overtaken while validators were failing, with no cut, no restart of the wallet and no second copy. Two later payments of its clerk had passed it. Meanwhile a release and two payments came back, and a colleague drew 0.01. The cause was not traced, and the check was left as it is.

@@ -35,3 +35,5 @@ The figures are transactions a second, and the wait of the slowest 1%, on real p
 **Cost, and what is left.** When loss begins, the window is cut once: commits were about 60 a second in the first 8 s. While loss lasts, validators and relays still take their links for full in other respects, so they wait longer before they ask twice, and wallets keep to their region. Loss so heavy that all eight pings wait still shrinks the window. We did not try more than 3%, or loss at the peak load.
 
 **Test.** `FullLinks.LostPacketsOnWideOnesHoldNothingBack`. Without the fix, 35 of its 800 records are refused.
+
+**Not traced.** Before this fix, on a machine with four times its usual load, `faults_across_regions` took 208 s to settle and broke `requests_end_soon`. Pings that are late for want of a core may pass for full links too.

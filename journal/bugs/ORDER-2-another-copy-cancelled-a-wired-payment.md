@@ -20,3 +20,5 @@ It lists an `unknown` order, which an administrator and an approver can resolve 
 **Tests.** `Cancellations.AnotherCopyWaitsForTwoPeoplesWord`, `CancellationsWithNoHub.*` and `Giving.WhatAnotherCopyAcceptsDuringARestartGetsNoOrder`, which fail on 0.7, `CancellationsAtACopy.*`, and the model of [ORDER-1](ORDER-1-a-wired-payment-could-be-cancelled.md).
 
 The promise check's lender cancels at any copy, and so met the new refusal. It now does what the message says, and sends the cancellation again. The check still demands that each commits exactly once.
+
+The check lets that refusal pass only at a store that was not itself told to wire the payment. It tells stores apart by their count of ended tokens, which also grows when a clerk is removed, so in tours that remove clerks it excuses more than it should.

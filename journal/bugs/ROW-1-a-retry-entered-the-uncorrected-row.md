@@ -17,3 +17,5 @@ Invoices and loans in one row must agree one by one. A row that corrects a faile
 **Cost.** An upload looks each row up once more. There is a new table in the wallet's store, with one row for each reference that an upload contradicted. A correction that release 0.7 saved and nobody retried must be uploaded again.
 
 **Tests.** `CorrectedRows.*`, and `test_a_retry_shows_its_amounts_and_never_takes_the_uncorrected_row` in `tests/browser/as_stated_test.py`.
+
+**The judge's model** demanded that a file's retry enter every failed row, and so failed seed 196 of `--repayments`, in which a clerk had corrected the row by hand. It now keeps what was last stated under each reference. A retry must enter a row that is the last word, and must not enter any other.

@@ -45,7 +45,7 @@ class Office {
 
   World& world_;
   size_t copy_;
-  std::map<Name, std::pair<size_t, Attempt>> latest_;       // With its entry.
+  std::map<Name, std::pair<size_t, Attempt>> latest_;  // With its entry.
   std::map<Name, Order> stated_;  // By the last upload, or the last try by hand.
   std::map<std::string, std::vector<size_t>> single_ones_;  // Each clerk's, once started.
   std::map<size_t, size_t> behind_held_draws_;              // Single payments, by their draws.

@@ -65,20 +65,5 @@ TEST_F(OpenBugOfReports, APayoutThatWasRejectedInWordsRepaysNoLoan) {
   EXPECT_EQ(outstanding, "100.00");
 }
 
-TEST_F(OpenBugOfReports, ABatchsDebitDoesNotConfirmAWireInPlaceOfOneThatIsReportedAsPaid) {
-  const std::string paid = lend("INV-7");
-  const std::string unpaid = lend("INV-8");
-  const std::string message = bank.take("F").json().at("message_id");
-  report_on(paid, said("BLCK"));
-  report_on(paid, said("ACSC"));
-  read(statement(TestEntry{.amount = "100",
-                           .ref = "D1",
-                           .way = "DBIT",
-                           .details = xml("Btch/PmtInfId", message + "-1")}));
-  const json status = status_of_order(unpaid);
-  const KnownBug mark("ORDER-20");
-  EXPECT_NE(status, "confirmed");
-}
-
 }  // namespace
 }  // namespace pledger::service::open_bugs_of_bank_files

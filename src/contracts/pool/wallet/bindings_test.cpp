@@ -29,7 +29,14 @@ class OpenAtARestart : public ::testing::Test {
     return std::string(to_string(outcome_of(state).value())) + state.declined_by;
   }
 
-  TestWorld world{consortium::sample_consortium(8)};
+  static consortium::TestConsortium members_in(ledger::Format format) {
+    consortium::TestConsortium members = consortium::sample_consortium(8);
+    members.format = format;
+    return members;
+  }
+  explicit OpenAtARestart(ledger::Format format = ledger::Format::v4) : world(members_in(format)) {}
+
+  TestWorld world;
   TestParty mill{world, consortium::kMill};
 };
 
@@ -53,6 +60,26 @@ TEST_F(OpenAtARestart, ADrawThatALaterOneMayYetPassIsOvertakenAndCanBeTriedAgain
   wallet::Order again = draw("EARLIER", 100);
   again.try_again = true;
   EXPECT_TRUE(mill.ask(again).final->is_committed());
+}
+
+struct OpenAtARestartInFormat3 : OpenAtARestart {
+  OpenAtARestartInFormat3() : OpenAtARestart(ledger::Format::v3) {}
+};
+
+TEST_F(OpenAtARestartInFormat3, ADrawThatIsOvertakenJustBeforeTheSwitchSaysSoOnTheLedger) {
+  leave_open({"EARLIER", "LATER"});
+  world.ledger.enact(consortium::SetFrozen{true});
+  mill.cut_power_and_restart();
+  world.set_health(wallet::FakeNetwork::Health::up);
+  mill.wait_until_ready();
+  const auto is_ruled = [&] {
+    return !mill.state_of(Operation::draw, "EARLIER").declined_by.empty();
+  };
+  ASSERT_TRUE(world.loop.run_until(is_ruled, 30s));
+  world.ledger.switch_format();
+  mill.settle();
+  const TestParty restored(world, consortium::kMill);
+  EXPECT_EQ(restored.state_of(Operation::draw, "EARLIER").declined_by, wallet::kOvertaken);
 }
 
 // That release kept no table of bindings, and a later draw may have committed long ago.

@@ -6,6 +6,7 @@
 #include "crypto/random.h"
 #include "notes/earlier_keys.h"
 #include "wallet/requests/authorship.h"
+#include "wallet/requests/overtaken.h"
 #include "wallet/sync/ledger_clock.h"
 
 namespace pledger::pool {
@@ -102,7 +103,7 @@ wallet::Draft Engine::draft_of(const Job& job, const wallet::SealView& head) {
   for (const auto& [rank, outcome, only_pays] : job.items) {
     const wallet::RecordView record = only_pays ? open_->at(rank)->second : open_->at(rank);
     // Before format 4 only this store knows why it was withdrawn.
-    const bool is_overtaken = record->state().declined_by == wallet::kOvertaken &&
+    const bool is_overtaken = wallet::means_overtaken(record->state().declined_by) &&
                               plan.anchor.format >= ledger::Format::v4;
     plan.decisions.push_back(
         {only_pays ? from_wallet(record->request()) : completing_->request_of(job, {rank, outcome}),

@@ -634,7 +634,8 @@ class RandomFile {
     bank_.settle();
     return result();
   }
-  // Only an acceptance or a resumption may be withdrawn, for a stop below it and below a held row.
+  // Only an acceptance or a resumption is left out, for a stop below it and below a held row. A row
+  // that counted on such an acceptance is withdrawn too, but must fail one by one as well.
   std::set<size_t> passed_by_a_stop() {
     std::set<size_t> passed;
     const std::vector<HistoryEntry> history = bank_.history({});
@@ -648,10 +649,12 @@ class RandomFile {
                (operation != accept || entry.declined_by == wallet::kOvertaken);
       };
       if (std::ranges::none_of(history, was_passed)) continue;
-      const auto held = std::find_if(rows_.begin(), row + 1, std::mem_fn(&Order::needs_approval));
-      EXPECT_TRUE(held <= row && (operation == accept || operation == resume));
-      EXPECT_GT(std::ranges::count(row, rows_.end(), to_wallet(stop), &Order::operation), 0);
-      passed.insert(row - rows_.begin());
+      EXPECT_TRUE(std::any_of(rows_.begin(), row + 1, std::mem_fn(&Order::needs_approval)));
+      if (operation == accept || operation == resume) {
+        EXPECT_GT(std::ranges::count(row, rows_.end(), to_wallet(stop), &Order::operation), 0);
+        passed.insert(row - rows_.begin());
+      }
+      EXPECT_FALSE(passed.empty());
     }
     return passed;
   }

@@ -38,6 +38,14 @@ class BatchDebits : public WireOrders {
   std::string message_;
 };
 
+// ORDER-20
+TEST_F(BatchDebits, ATransferThatWasBlockedAndThenPaidIsNotLeftOutOfTheSum) {
+  report_on(ids[0], said("BLCK"));
+  report_on(ids[0], said("ACSC"));
+  debit("60");
+  EXPECT_THAT(stages(), ::testing::Not(::testing::Contains("confirmed")));
+}
+
 TEST_F(BatchDebits, ARejectionInWordsLeavesTheOthersAlone) {
   refuse_the_first();
   EXPECT_EQ(order(ids[1])["attention"], json());

@@ -24,6 +24,7 @@ Absence absence_of(const Order& order, const Movement& debit) {
     return rejected;
   if (order.setback == Setback::returned) return none;  // It went out first.
   if (!order.may_have_been_wired()) return ruled_out;
+  if (order.stage == OrderStage::confirmed || is_said_to_be_paid(order)) return none;
   if (order.was_refused) return refused;
   return order.bank_status == "RJCT" ? maybe_a_duplicate : none;
 }

@@ -7,10 +7,6 @@ namespace {
 
 using Kind = BanksWord::Kind;
 
-bool is_said_to_be_paid(const Order& order) {
-  return iso20022::means_paid(order.bank_status) || order.has_pending_debit;
-}
-
 bool adds_nothing(const Order& order, const BanksWord& word) {
   using enum OrderStage;
   if (word.kind == Kind::came_back)
@@ -76,6 +72,10 @@ void note(Order& order, const BanksWord& word) {
 }
 
 }  // namespace
+
+bool is_said_to_be_paid(const Order& order) {
+  return iso20022::means_paid(order.bank_status) || order.has_pending_debit;
+}
 
 Attempt attempt_of(const Order& order, const iso20022::SendersIds& ids) {
   if (const std::string message = message_named_by(ids); is_short_id(kMessagePrefix, message)) {

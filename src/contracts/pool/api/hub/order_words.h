@@ -7,6 +7,8 @@
 
 namespace pledger::hub {
 
+bool is_said_to_be_paid(const Order& order);
+
 // Which of the times that an order was given out a bank speaks of. Many reports and statements
 // have only the id that all of them share.
 enum class Attempt : uint8_t { present, earlier, unstated };
