@@ -54,7 +54,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [REPLAY-3: a retry, a clerk's name and an extract did not outlast a recovery](bugs/REPLAY-3-receipts-names-and-extracts-after-a-recovery.md) | Fixed in part |
 | [REPLAY-7: a receiver waited for a transfer that its sender had given up](bugs/REPLAY-7-waiting-for-what-was-given-up.md) | Fixed in part |
 | [REPLAY-9: a host stayed stopped after a fork, and a new key's wallet could not lock again](bugs/REPLAY-9-a-stopped-host-and-a-second-lock.md) | Fixed in part |
-| [REPLAY-11: new terms or a stop reach the loans that a recovery lost](bugs/REPLAY-11-new-terms-or-a-stop-reach-lost-loans.md) | Fixed in part |
+| [REPLAY-11: new terms or a stop reach the loans that a recovery lost](bugs/REPLAY-11-new-terms-or-a-stop-reach-lost-loans.md) | Open |
 | [ROW-5: a correction of a row that still waited got no retry](bugs/ROW-5-a-correction-of-a-waiting-row-was-forgotten.md) | Fixed in part |
 | [SCREEN-7: a statement's file lacks the pledges that its screen shows](bugs/SCREEN-7-a-statements-file-lacks-the-pledges-of-its-screen.md) | Open |
 | [SHOW-1: an edited statement passes for one of release 0.5](bugs/SHOW-1-an-edited-statement-passes-for-an-old-one.md) | Open |
