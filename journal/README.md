@@ -56,6 +56,7 @@ These bugs are open, or fixed only in part, and each one's file says what is lef
 | [REPLAY-9: a host stayed stopped after a fork, and a new key's wallet could not lock again](bugs/REPLAY-9-a-stopped-host-and-a-second-lock.md) | Fixed in part |
 | [REPLAY-11: new terms or a stop reach the loans that a recovery lost](bugs/REPLAY-11-new-terms-or-a-stop-reach-lost-loans.md) | Open |
 | [ROW-5: a correction of a row that still waited got no retry](bugs/ROW-5-a-correction-of-a-waiting-row-was-forgotten.md) | Fixed in part |
+| [ROW-10: another export's unit made a plain layout ask at every file](bugs/ROW-10-another-exports-unit-stopped-a-plain-layout.md) | Fixed in part |
 | [SCREEN-7: a statement's file lacks the pledges that its screen shows](bugs/SCREEN-7-a-statements-file-lacks-the-pledges-of-its-screen.md) | Open |
 | [SHOW-1: an edited statement passes for one of release 0.5](bugs/SHOW-1-an-edited-statement-passes-for-an-old-one.md) | Open |
 | [TEST-4: checks that could fail for the wrong reason](bugs/TEST-4-fragile-checks.md) | Fixed in part |
@@ -876,7 +877,6 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [ROW-7: a remark that nobody had answered passed for a known one](bugs/ROW-7-a-remark-that-nobody-answered-passed-for-known.md) | Fixed |
 | [ROW-8: a stated unit outranked dollars in the amounts and their heading](bugs/ROW-8-a-stated-unit-outranked-dollars-in-the-amounts.md) | Fixed |
 | [ROW-9: a footer under Invoice refused the whole file](bugs/ROW-9-a-footer-under-invoice-refused-the-file.md) | Fixed |
-| [ROW-10: another export's unit made a plain layout ask at every file](bugs/ROW-10-another-exports-unit-stopped-a-plain-layout.md) | Fixed |
 | [SAFE-1: the manual destroyed a passphrase, and its change left backups behind](bugs/SAFE-1-a-change-of-passphrase-left-backups-behind.md) | Fixed |
 | [SCREEN-1: an approver was told the wrong loans](bugs/SCREEN-1-an-approver-was-told-the-wrong-loans.md) | Fixed |
 | [SCREEN-4: a slip in a due date swallowed the next entries](bugs/SCREEN-4-a-slip-in-a-date-swallowed-entries.md) | Fixed |

@@ -37,3 +37,5 @@ Four tests of `LineOrder` and two of `ParkedAcceptance` had demanded that the st
 A later sweep of the model (seed 12461) found one more form. The file's acceptance only repeated a single request that awaited approval, which the judge does not know. Approved just after the stop had passed, it was refused. The wallet now overtakes it through its seat.
 
 **Further seeds of `LineOrderProperty`** (20017 and 20020) had a write-off that counted on an overtaken acceptance, and was overtaken with it. The check that I had added allowed no withdrawal of a write-off at all. Such a row now stays in the run that goes one by one, where it must fail too. So only acceptances and resumptions are ever left out of the comparison, as before.
+
+**A second reader found `LineOrderProperty` weaker than it was.** It leaves out an overtaken acceptance or a withdrawn resumption if a row above it was ever held, even one that was approved long before the stop had its turn. The judge's model does check that a person was awaited. To tighten the property, note the held rows at each approval. Also, `AStopThatWaitsInAFileHasNotUndoneAResumption` now holds the stop itself, since an approved stop no longer waits.

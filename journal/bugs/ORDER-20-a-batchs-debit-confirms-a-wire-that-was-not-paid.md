@@ -11,3 +11,5 @@
 **Fix.** An order that is confirmed, or said to be paid, never counts as absent from its batch's debit. The debit then waits for a clerk. A refusal that the bank has not taken back still counts, as in ORDER-8.
 
 **Test.** `BatchDebits.ATransferThatWasBlockedAndThenPaidIsNotLeftOutOfTheSum` fails without the fix.
+
+**The tester of the last fixes** found three more orders of statuses with the same end: `BLCK` and then `ACSP`, `ACSC` and then `BLCK`, and `RJCT` and then `ACSC`. Release 0.7 has only the third. Progress of the transfer itself now ends its refusal, a refusal does not count after a payment, and a payment outranks a plain rejection. The three cases of `ContradictedRefusals` fail without that.

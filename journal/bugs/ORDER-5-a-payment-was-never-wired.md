@@ -12,3 +12,5 @@ The orders of a withheld file show the attention `withheld`. When the hub is tol
 **Cost.** A hub that asks again for a withheld file, which it has had, puts that file's other orders in doubt until their debits come.
 
 **Tests.** `hub/giving_test.cpp`, which fails on 0.7. `WireOrders.AFileWhoseOrderIsTakenBackIsGivenOutNoMore` had asserted that the other order stays `sent`, which was the bug. It now expects `unknown`.
+
+**The promise check** took an order that was never wired for sound only if it was `unknown`, `cancelled`, or `ready` with an attention. An order whose loan is written off was the last of these, and is now `rejected`, so `faults_of_wallet_groups` failed whenever a write-off came before a payout. The check now allows `rejected` with that message, and only if the ledger has a write-off of that borrower's debt.

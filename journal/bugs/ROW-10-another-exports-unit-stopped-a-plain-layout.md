@@ -13,3 +13,5 @@
 **Cost.** If a renamed export comes once in dollars, and later in another unit with no word that says so, it is read in dollars, as any other layout would be.
 
 **Tests.** `AnotherExportsUnit.*`.
+
+**What is still open.** The tester of the last fixes uploaded "Reference,Operation,Amount,Unit" in thousands, answered dollars for "Reference,Operation,Amount,Counterparty", and then for "Reference,Operation,Amount". The layout with Counterparty then asked at every file again. `Units::settle` copies the earlier unit into the shorter layout's profile, which outranks the other's own unit. Release 0.7 does so too. It has no test yet.

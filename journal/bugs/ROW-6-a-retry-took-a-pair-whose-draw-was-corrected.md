@@ -12,3 +12,5 @@ Once there was room, "Retry refused rows" on the first file drew and paid 50,000
 **Cost.** An upload looks up each pair's draw once more, and so does a retry for each pair that failed. That was not timed.
 
 **Tests.** The three `CorrectedRows.APair*`.
+
+**Two leads** of the tester of the last fixes are untried. A refused draw-and-pay that is restated as a plain draw of the same amount was once still paid by the old file's retry. And by reading, `is_last_stated` lets a row be tried again if both it and its correction were turned away.

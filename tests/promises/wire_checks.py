@@ -46,8 +46,14 @@ def orders_are_shown_truly(seen: Evidence) -> Cases:
         wired = {one["order"] for file in seen.record.of(WireFile) if file.party == read.party
                  for one in file.transfers}
         yield wired <= {one["id"] for one in read.orders}, read
+        written_off = {one.counterparty for one in seen.books[read.party].entries
+                       if one.operation == "write-off" and one.status == "committed"
+                       and not one.received}
         for one in read.orders:
-            is_in_view = one["status"] in ["unknown", "cancelled"] or (
+            # This hub rejects nothing, but the wallet holds a loan that is written off unpaid.
+            is_held = (one["status"] == "rejected" and one["member"] in written_off
+                       and "written off" in one["message"])
+            is_in_view = one["status"] in ["unknown", "cancelled"] or is_held or (
                 one["status"] == "ready" and one["attention"] is not None)
             yield one["status"] == "confirmed" if one["id"] in wired else is_in_view, one
         ordered = {one["payment"].lower() for one in read.orders}

@@ -46,6 +46,21 @@ TEST_F(BatchDebits, ATransferThatWasBlockedAndThenPaidIsNotLeftOutOfTheSum) {
   EXPECT_THAT(stages(), ::testing::Not(::testing::Contains("confirmed")));
 }
 
+class ContradictedRefusals
+    : public BatchDebits,
+      public ::testing::WithParamInterface<std::pair<std::string, std::string>> {};
+
+TEST_P(ContradictedRefusals, LeaveNoTransferOutOfTheSum) {
+  for (const std::string& code : {GetParam().first, GetParam().second})
+    report_on(ids[0], code == "RJCT" ? said(code, "AC04") : said(code));
+  debit("60");
+  EXPECT_THAT(stages(), ::testing::Not(::testing::Contains("confirmed")));
+}
+
+INSTANTIATE_TEST_SUITE_P(InTurn, ContradictedRefusals,
+                         ::testing::Values(std::pair("BLCK", "ACSP"), std::pair("ACSC", "BLCK"),
+                                           std::pair("RJCT", "ACSC")));
+
 TEST_F(BatchDebits, ARejectionInWordsLeavesTheOthersAlone) {
   refuse_the_first();
   EXPECT_EQ(order(ids[1])["attention"], json());

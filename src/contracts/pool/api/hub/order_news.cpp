@@ -20,11 +20,12 @@ enum class Absence : uint8_t { rejected, ruled_out, refused, maybe_a_duplicate, 
 
 Absence absence_of(const Order& order, const Movement& debit) {
   using enum Absence;
-  if (order.setback == Setback::rejected || attempt_of(order, debit.ids) == Attempt::earlier)
-    return rejected;
+  if (attempt_of(order, debit.ids) == Attempt::earlier) return rejected;
+  if (order.may_have_been_wired() && is_said_to_be_paid(order)) return none;
+  if (order.setback == Setback::rejected) return rejected;
   if (order.setback == Setback::returned) return none;  // It went out first.
   if (!order.may_have_been_wired()) return ruled_out;
-  if (order.stage == OrderStage::confirmed || is_said_to_be_paid(order)) return none;
+  if (order.stage == OrderStage::confirmed) return none;
   if (order.was_refused) return refused;
   return order.bank_status == "RJCT" ? maybe_a_duplicate : none;
 }

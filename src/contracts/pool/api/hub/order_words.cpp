@@ -65,7 +65,8 @@ void note(Order& order, const BanksWord& word) {
     order.setback = Setback::rejected;
   if (word.kind == Kind::came_back) order.setback = Setback::returned;
   if (word.kind == Kind::debit) order.debit = word.entry;
-  order.was_refused |= word.is_refusal;
+  order.was_refused |= word.is_refusal && !is_said_to_be_paid(order);
+  if (word.kind == Kind::progress && word.is_of_transfer) order.was_refused = false;
   order.has_pending_debit |= word.kind == Kind::pending_debit;
   const bool is_old_news = word.kind == Kind::progress && iso20022::means_paid(order.bank_status);
   if (!word.status.empty() && !is_old_news) order.bank_status = word.status;

@@ -27,9 +27,10 @@ struct BanksWord {
   Kind kind{};
   Attempt attempt{};
   std::string sentence;
-  std::string status{};     // A report's code.
-  std::string entry{};      // A debit's id.
-  bool is_refusal = false;  // See Order::was_refused.
+  std::string status{};         // A report's code.
+  std::string entry{};          // A debit's id.
+  bool is_refusal = false;      // See Order::was_refused.
+  bool is_of_transfer = false;  // A status of this transfer alone, and not of its batch or file.
 };
 
 // Saves the order, unless the word adds nothing to what is known. `tenure` is the present one.

@@ -17,7 +17,10 @@ BanksWord OrderNews::word_in(const Status& status) {
   if (!status.note.empty()) words.push_back(status.note);
   const std::string why = words.empty() ? "no reason given" : absl::StrJoin(words, ", ");
   const auto word = [&](BanksWord::Kind kind, const std::string& said) {
-    return BanksWord{.kind = kind, .sentence = "The bank " + said + ".", .status = status.code};
+    return BanksWord{.kind = kind,
+                     .sentence = "The bank " + said + ".",
+                     .status = status.code,
+                     .is_of_transfer = status.scope == Status::Scope::transfer};
   };
   const std::string& message = status.ids.message;
   const bool is_wide = status.scope != Status::Scope::transfer;
