@@ -592,6 +592,7 @@ Most were found by a *trial*: a search for faults in one part of the product, ma
 | [GROUP-5: an unreadable store passed for lost](bugs/GROUP-5-an-unreadable-store-passed-for-lost.md) | Fixed |
 | [GROUP-7: `go-alone` passed a damaged store](bugs/GROUP-7-go-alone-passed-a-damaged-store.md) | Fixed |
 | [GROUP-8: a host that closed before it was level read an empty optional](bugs/GROUP-8-a-host-that-closed-before-it-was-level.md) | Fixed |
+| [GROUP-9: a running member and `group replace` wrote one file at once](bugs/GROUP-9-a-member-and-replace-wrote-one-file.md) | Fixed |
 | [GUARD-1: a restored wallet went on entering files before anyone had confirmed it](bugs/GUARD-1-unconfirmed-restore.md) | Fixed |
 | [GUARD-2: a consent to a role gave an administrator an approver's token](bugs/GUARD-2-consent-to-a-role.md) | Fixed |
 | [GUARD-3: the posted signature of a bank that had locked itself still counted](bugs/GUARD-3-locked-banks-signature.md) | Fixed |

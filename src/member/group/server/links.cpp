@@ -221,7 +221,12 @@ void Links::reopen() {
   for (NodeId peer = 0; peer < kMembers; ++peer) {
     if (peer != member_.self) on_closed(peer);
   }
-  const Result<> opened = file_.save(member_).and_then([this] { return open(); });
+  // `group replace` may be writing the file again, so it is saved only for a peer's news.
+  Result<Member> saved = file_.load();
+  if (saved) member_.roster.merge(saved->roster);
+  const bool is_saved = saved && !saved->roster.merge(member_.roster);
+  const Result<> opened =
+      (is_saved ? Result<>() : file_.save(member_)).and_then([this] { return open(); });
   if (!opened) spdlog::error("cannot link to the other members: {}", opened.error().message);
 }
 
